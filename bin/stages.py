@@ -14,6 +14,7 @@ STAGES = {
     "rewriting, packing": r"graph/(Rewrite|ShardWriter|LayerFile|EditedRows\.pack)|store/(Rewriter|Packing|LayerFolder)",
     "storing twins, scrubs": r"store/(Storer|Mirror|RunningSums|FileCopy|\w*Comparer|Mender)|Scrub",
     "applying": r"graph/Shard\.apply|store/LoadedShards\.(lambda\$)?(apply|stage|replay)",
+    "sketches": r"closing/(Sketcher|Tracer\.lambda|SecondEntries)|graph/(Sketch|Tracing)",
     "change log": r"store/(ChangeCodec|ChangeLog|LogFollower)|graph/Changes\.(encode|decode)",
     "alerts": r"tercet/(alerts|reads)/|Clue(Finder|Box)|tally/(Window|Ranker|Leaders)",
     "reading pages": r"graph/(PageCache\.fetch|HalfPages\.offer)",

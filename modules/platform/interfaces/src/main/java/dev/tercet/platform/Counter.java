@@ -71,6 +71,8 @@ public enum Counter {
     GRAPH_LAGS("Times that a leader sent its site's tallies to another site, which was much faster"),
     SLOW_NODE_HANDOVERS("Times that this node gave its work to its neighbours, because it was much slower"),
     GRAPH_STANDBYS("Times that a replica left the computing to its duty's home site"),
+    GRAPH_TRIALS(
+            "Times that a site which stood by computed for a while, to see whether it would outrun its busy home site"),
     GRAPH_TRACED_EPOCHS("Epochs whose changes a replica that stood by made from the home site's sketch"),
     GRAPH_TRACE_FAILURES("Times that such a replica lacked something for that, and copied whole changes for a moment"),
     GRAPH_SAMPLES("Times that a replica's site, which stood by, computed an epoch to check the home site"),

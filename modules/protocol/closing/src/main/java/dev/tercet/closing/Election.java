@@ -40,7 +40,7 @@ final class Election {
         this.peers = peers;
         this.part = part;
         this.tuning = platform.tuning().closing();
-        this.standby = new Standby(platform, state);
+        this.standby = new Standby(platform, state, peers, part);
         this.platform = platform;
         this.race = race;
         this.sittingOut =
@@ -48,11 +48,11 @@ final class Election {
     }
 
     /** To be called several times a second, with this replica's epoch. */
-    void review(long logged) {
+    void review(long logged, boolean hasMemory) {
         List<From<GraphReport>> team = teamAt(state.site());
         int home = state.record().layout().plan().home(part.duty());
         boolean isInTeam = !team.isEmpty() && team.get(part.index()).node().equals(state.self());
-        standby.review(logged, isInTeam, team, home == state.site() ? List.of() : teamAt(home));
+        standby.review(logged, isInTeam, hasMemory, team, home == state.site() ? List.of() : teamAt(home));
     }
 
     /**

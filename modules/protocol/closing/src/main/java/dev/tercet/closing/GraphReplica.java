@@ -189,7 +189,7 @@ final class GraphReplica implements HostedParts.Replica {
 
     /** Racing twins copy each other's, so that a reader of either gets an epoch as soon as one has it. */
     private boolean copiesCredits() {
-        return (team.isNobody() || standby.samples() || node.peers().racesHere(part))
+        return (team.isNobody() || standby.isAsked() || node.peers().racesHere(part))
                 && (store.isWhole() || !waking.isAwake())
                 && !creditFiles.isDamaged();
     }
@@ -212,7 +212,7 @@ final class GraphReplica implements HostedParts.Replica {
             waking.review(reported, election.behindMillis(store.logged()), election.needsBoth());
             standing.observe(applied(), lead(), election.bestElsewhere());
             reported = currentState();
-            election.review(store.logged());
+            election.review(store.logged(), store.hasRoomToCompute());
             store.standBy(standby.standsBy());
             Team next = election.choose(
                     reported == State.READY, applied(), leader.stopwatch().waitingMillis());

@@ -4,69 +4,67 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Lead;
-import dev.tercet.platform.Backoff;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.Part;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Scheduler;
-import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a shadow site <i>stands by</i>: it takes the home site's results, and leaves its processors, memory and
  * disks to the duties whose home it is. A home leader asks for that while it is {@linkplain DiskLoad disk-bound}, or while
- * copies are {@linkplain CopyCost cheap}. The site computes again as soon as the home site lacks a part, or the duty has
- * {@linkplain LostGround lost a few seconds}.
+ * copies are {@linkplain CopyCost cheap}. The site computes again as soon as the home site lacks a part, or
+ * {@linkplain Relief needs relief}.
  *
  * <p>It also computes one <i>sample</i> epoch now and then, which is checked against the home site's. The samples are fixed
  * by their numbers, so a team needs no agreement: each of its replicas stops its change log just before one, and leads
  * until all have passed it. The credits are copied all the while, so no count waits for a sample.
  */
 final class Standby {
-    private final Scheduler scheduler;
-    private final LostGround lost;
-    private final Backoff helping;
+    private final @Nullable Relief relief;
     private final Counters counters;
     /** A whole number of steps, so that a sample is not among the epochs that coarse stamps leave empty. */
     private final long samplePeriod;
 
+    private boolean isAsked;
     private boolean siteStandsBy;
     private boolean standsBy;
     private boolean samples;
     private long slowest;
 
-    Standby(Platform platform, ClusterState state) {
+    Standby(Platform platform, ClusterState state, Peers peers, Part part) {
         this.counters = platform.counters();
-        this.scheduler = platform.scheduler();
-        ClosingTuning tuning = platform.tuning().closing();
-        this.helping = new Backoff(scheduler, tuning.helpMillis, tuning.maxComputingAnywayMillis, tuning.helpMillis);
-        this.lost = new LostGround(tuning, state.record().settings().epochMs(), scheduler.monotonicMillis());
+        this.relief = part.index() == 0 ? new Relief(platform, state, peers) : null;
         long step = state.record().settings().stepEpochs();
-        this.samplePeriod = step * Math.ceilDiv(state.record().epochs(tuning.sampleMillis), step);
+        this.samplePeriod =
+                step * Math.ceilDiv(state.record().epochs(platform.tuning().closing().sampleMillis), step);
     }
 
     /**
-     * To be called several times a second. Every part goes by the slowest of both teams, so that all of them come to the
-     * same conclusion.
+     * To be called several times a second.
      *
      * @param logged this replica's epoch
      * @param isInTeam whether it is one of those here
+     * @param hasMemory whether this replica could compute without making any lookup on its node read a page
      * @param here the team that would compute at this site
      * @param atHome the home site's, or nobody if that is this site
      */
-    void review(long logged, boolean isInTeam, List<From<GraphReport>> here, List<From<GraphReport>> atHome) {
-        boolean isAsked = !here.isEmpty()
+    void review(
+            long logged,
+            boolean isInTeam,
+            boolean hasMemory,
+            List<From<GraphReport>> here,
+            List<From<GraphReport>> atHome) {
+        isAsked = !here.isEmpty()
                 && atHome.stream().anyMatch(leader -> leader.report().lead().role() == Lead.Role.BOTH_SITES);
-        long now = scheduler.monotonicMillis();
-        long home = least(atHome, GraphReport::applied);
-        if (!isAsked) {
-            lost.forget(now);
-        } else if (lost.isTooMuch(now, Math.min(home, least(here, GraphReport::credited)), home)
-                && !helping.isWaiting()) {
-            helping.fail();
-        }
-        siteStandsBy = isAsked && !helping.isWaiting();
+        // A team can only compute as a whole, so its first part decides, and the others do as that does.
+        boolean relieves = relief == null
+                ? isAsked && here.getFirst().report().lead().leads()
+                : relief.isNeeded(isAsked, least(here, GraphReport::credited), atHome, hasMemory);
+        siteStandsBy = isAsked && !relieves;
         slowest = least(here, GraphReport::logged);
         standsBy = counted(Counter.GRAPH_STANDBYS, standsBy, siteStandsBy && isInTeam);
         samples = counted(
@@ -76,6 +74,11 @@ final class Standby {
     /** Whether this replica would lead, if its site did not stand by. */
     boolean standsBy() {
         return standsBy;
+    }
+
+    /** Whether the home site's credits are to be copied, even while this replica computes. */
+    boolean isAsked() {
+        return isAsked;
     }
 
     boolean samples() {

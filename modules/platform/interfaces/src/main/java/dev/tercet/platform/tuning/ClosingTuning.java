@@ -68,6 +68,21 @@ public final class ClosingTuning extends DerivedSection {
     /** It goes on for this long, and then for twice as long if the home site is stuck again. */
     public final long helpMillis = deadlines.freshMillis;
 
+    /** A home site that is busy for this share of the time may be slow, so an idle shadow site tries to outrun it. */
+    public final double saturatedShare = 0.8;
+
+    /** That is measured over about this long. */
+    public final long busyMemoryMillis = comparedMillis / 2;
+
+    /** A trial leaves its team time to start and to catch up, and the home site time to compare the two. */
+    public final long trialMillis = 3 * comparedMillis;
+
+    /** A trial that does not outrun the home site is followed by none for this long. */
+    public final long betweenTrialsMillis = 2 * deadlines.freshMillis;
+
+    /** That time doubles up to this, so that a duty which is merely heavy is computed twice for a fortieth of the time. */
+    public final long maxBetweenTrialsMillis = 40 * trialMillis;
+
     /** A hot replica that is no longer wanted stays so for this many times as long as its waking took. */
     public final int awakePerWaking = 10;
 
