@@ -86,7 +86,7 @@ final class ControlPlane implements Operations {
         seenVersion = ANY_VERSION;
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals, departures)::run);
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
-        platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
+        platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page)::run);
         platform.scope().spawn("token watch", revocations::follow);
         platform.scope().spawn("draft keys", draftKeys::run);
     }

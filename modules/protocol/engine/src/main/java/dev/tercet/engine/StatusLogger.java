@@ -21,16 +21,16 @@ final class StatusLogger {
     private final EngineTuning tuning;
     private final ClusterState state;
     private final Peers peers;
-    private final Supplier<Status> statuses;
+    private final StatusPage page;
     private Set<String> logged = new TreeSet<>();
     private long worstLagMillis;
 
-    StatusLogger(Platform platform, ClusterState state, Peers peers, Supplier<Status> statuses) {
+    StatusLogger(Platform platform, ClusterState state, Peers peers, StatusPage page) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().engine();
         this.state = state;
         this.peers = peers;
-        this.statuses = statuses;
+        this.page = page;
     }
 
     void run() {
@@ -39,8 +39,8 @@ final class StatusLogger {
                 .await(() -> state.progress().watermark() > state.record().firstEpoch());
         while (true) {
             scheduler.sleep(tuning.statusLogMillis);
-            if (peers.isSettled()) {
-                Status status = statuses.get();
+            if (peers.isSettled() && (!logged.isEmpty() || worstLagMillis > 0 || !page.isCalm())) {
+                Status status = page.status();
                 logChanges(problems(status));
                 logLag(status);
             }

@@ -12,7 +12,7 @@ public final class LinkTuning extends DerivedSection {
     public final long streamSilenceMillis = 700;
 
     /** Pings that nobody is waiting for come at most this often in all, so they do not grow with the peers. */
-    public final long sparePingMillis = 50;
+    public final long sparePingMillis = 150;
 
     /** What a ping or a probe may take beyond its round trips, for queues and a busy processor. */
     public final long graceMillis = vary(300, 250, 400);
