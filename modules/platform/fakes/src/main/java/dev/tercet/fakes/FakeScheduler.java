@@ -18,6 +18,9 @@ final class FakeScheduler implements Scheduler {
     private static final long OFFLOAD_MICROS = 1_000;
     private static final long WAKE_MICROS = 40;
 
+    /** About what a calm rented machine shows. */
+    private static final long WAKE_DELAY_MICROS = 100;
+
     final Loop loop;
     final String name;
     final FakeScope root = new FakeScope(this, null);
@@ -87,6 +90,11 @@ final class FakeScheduler implements Scheduler {
         postMillis(millis, task.waker());
         task.giveWay();
         throwIfCancelled(task);
+    }
+
+    @Override
+    public long wakeDelayMicros() {
+        return slowness * WAKE_DELAY_MICROS;
     }
 
     /** The work takes no time itself. Other tasks run both before and after it, as they would beside it. */

@@ -66,6 +66,11 @@ public interface Scheduler {
         sleep(millis);
     }
 
+    /** How late a sleeping thread has lately woken on average, or 0 if that is not known. A few long stalls count for little. */
+    default long wakeDelayMicros() {
+        return 0;
+    }
+
     /** Runs computation or disk I/O while other tasks go on. Cancellation waits for the work to end. */
     <T> T offload(Supplier<T> work);
 

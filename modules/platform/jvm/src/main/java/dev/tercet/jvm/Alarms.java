@@ -14,6 +14,15 @@ import java.util.concurrent.TimeUnit;
 final class Alarms implements AutoCloseable {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+    /** A longer delay is a stall, and counts only as this much. */
+    private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The mean delay is mostly that of so many of the last wake-ups. */
+    private static final int REMEMBERED = 64;
+
+    private volatile long delayNanos;
+    private long rangNanos = System.nanoTime();
+
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("alarms").factory());
 
@@ -25,7 +34,28 @@ final class Alarms implements AutoCloseable {
 
     Future<?> set(Runnable alarm, long millis, boolean isExact) {
         long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
-        return timer.schedule(alarm, isExact ? nanos : untilTick(System.nanoTime(), nanos), TimeUnit.NANOSECONDS);
+        long nowNanos = System.nanoTime();
+        long waitNanos = isExact ? nanos : untilTick(nowNanos, nanos);
+        return timer.schedule(() -> ring(alarm, nowNanos + waitNanos), waitNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** How late this thread has lately woken, on average. */
+    long delayNanos() {
+        return delayNanos;
+    }
+
+    private void ring(Runnable alarm, long dueNanos) {
+        // An alarm that was due when the last one rang needed no wake-up of its own.
+        if (dueNanos - rangNanos > 0) {
+            rangNanos = System.nanoTime();
+            noteDelay(rangNanos - dueNanos);
+        }
+        alarm.run();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer's thread writes it.
+    void noteDelay(long nanos) {
+        delayNanos += (Math.min(nanos, MAX_DELAY_NANOS) - delayNanos) / REMEMBERED;
     }
 
     /** Lengthens a wait so that it ends on a tick, unless it is shorter than two, or too long to end at all. */

@@ -156,6 +156,11 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
         waitFor(waitingTask(), millis, true, HostScheduler::parkUntilWoken);
     }
 
+    @Override
+    public long wakeDelayMicros() {
+        return alarms.delayNanos() / 1_000;
+    }
+
     /** Unlike the JDK's ways to wait, it makes no exception when it is interrupted. */
     private static void parkUntilWoken() {
         while (!Thread.currentThread().isInterrupted()) {

@@ -23,4 +23,16 @@ class AlarmsTest {
         assertThat(Alarms.untilTick(1, 40_000_000)).isEqualTo(40_000_000);
         assertThat(Alarms.untilTick(1, Long.MAX_VALUE)).isEqualTo(Long.MAX_VALUE);
     }
+
+    @Test
+    void theDelayFollowsFrequentShortOnesAndNotOneLongStall() {
+        try (Alarms alarms = new Alarms()) {
+            alarms.noteDelay(5_000_000_000L);
+            assertThat(alarms.delayNanos()).isLessThan(400_000);
+            for (int wake = 0; wake < 200; wake++) {
+                alarms.noteDelay(wake % 10 == 0 ? 8_000_000 : 100_000);
+            }
+            assertThat(alarms.delayNanos()).isBetween(700_000L, 1_000_000L);
+        }
+    }
 }

@@ -25,11 +25,16 @@ public record Frontier(ClusterState state, Peers peers) {
         for (Part part : layout.allParts()) {
             finished = Math.min(finished, waitingFor(plan.home(part.duty()), part, lateMillis));
             int shadow = plan.shadow(part.duty());
-            if (!plan.homes().contains(shadow)) {
+            if (isWaitedFor(plan, part, shadow)) {
                 finished = Math.min(finished, waitingFor(shadow, part, lateMillis));
             }
         }
         return finished;
+    }
+
+    /** Whether T usually waits for the part's tallies at this site. */
+    static boolean isWaitedFor(Plan plan, Part part, int site) {
+        return plan.home(part.duty()) == site || !plan.homes().contains(site);
     }
 
     private long waitingFor(int site, Part part, long lateMillis) {

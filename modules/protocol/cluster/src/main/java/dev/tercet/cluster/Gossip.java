@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.cluster.Bulletins.Series;
 import dev.tercet.model.Json;
 import dev.tercet.model.Part;
+import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -12,6 +13,7 @@ import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import dev.tercet.platform.tuning.Deadlines;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +111,7 @@ final class Gossip {
 
     /**
      * T waits for this news: the epoch that this node's tallies have finished, or for a site leader those of its site.
-     * Of two replicas only the further one counts, and tallies that are behind T are left out.
+     * Of two replicas only the further one counts. Tallies that are behind T, or only shadow another site's, are left out.
      */
     private long tallied() {
         long watermark = state.progress().watermark();
@@ -118,11 +120,11 @@ final class Gossip {
                 .flatMap(report -> report.tallies().stream())
                 .filter(tally -> !tally.follows())
                 .forEach(tally -> furthest.merge(tally.part(), tally.applied(), Math::max));
-        return furthest.values().stream()
-                .mapToLong(Long::longValue)
-                .filter(epoch -> epoch >= watermark)
-                .min()
-                .orElse(watermark);
+        Plan plan = state.record().layout().plan();
+        furthest.entrySet()
+                .removeIf(tally ->
+                        tally.getValue() < watermark || !Frontier.isWaitedFor(plan, tally.getKey(), state.site()));
+        return furthest.isEmpty() ? watermark : Collections.min(furthest.values());
     }
 
     /** It changes when a lane has a new leader, which all readers of that lane are waiting to hear of. */
@@ -145,6 +147,13 @@ final class Gossip {
                 state.record().version());
         hear(List.of(own));
 
+        if (isLeading) {
+            clocks.correctClock();
+            boolean forwards = now >= nextForwardingMillis;
+            nextForwardingMillis = forwards ? now + tuning.forwardingMillis : nextForwardingMillis;
+            // These come first, since T waits for them.
+            tellOtherSites(forwards);
+        }
         if (now >= nextBroadcastMillis) {
             long nodes = state.record().topology().nodeNames().size();
             nextBroadcastMillis = now
@@ -155,12 +164,6 @@ final class Gossip {
             broadcast(leader, own);
         } else {
             tellNeighbours(node -> isLeading || node.equals(leader), List.of(own));
-        }
-        if (isLeading) {
-            clocks.correctClock();
-            boolean forwards = now >= nextForwardingMillis;
-            nextForwardingMillis = forwards ? now + tuning.forwardingMillis : nextForwardingMillis;
-            tellOtherSites(forwards);
         }
     }
 

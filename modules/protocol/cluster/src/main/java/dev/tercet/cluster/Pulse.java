@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 /**
  * How promptly a node's machine runs what is due.
  *
- * @param delayMicros what a timer and a hand-off to another thread have lately taken together; 0 if that is not known
+ * @param delayMicros how late its sleeping threads have lately woken; 0 if that is not known
  * @param crawls whether it has found that to be far longer than its neighbours need
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -5,7 +5,6 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
-import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +31,7 @@ final class PulseWatch {
     private final Peers peers;
     private final Backoff verdict;
     private Pulse pulse = Pulse.UNKNOWN;
+    private long slowPulses;
 
     PulseWatch(Platform platform, ClusterState state, Peers peers) {
         this.platform = platform;
@@ -47,26 +47,10 @@ final class PulseWatch {
     }
 
     void run() {
-        long[] delaysMillis = new long[tuning.pulseSamples];
-        for (long taken = 1; ; taken++) {
-            delaysMillis[(int) (taken % delaysMillis.length)] = sampleMillis();
-            if (taken >= delaysMillis.length && taken % (delaysMillis.length / 4) == 0) {
-                judge(usualMicros(delaysMillis));
-            }
+        while (true) {
+            scheduler.sleep(tuning.pulseMillis);
+            judge(scheduler.wakeDelayMicros());
         }
-    }
-
-    private long sampleMillis() {
-        long dueMillis = scheduler.monotonicMillis() + tuning.pulseMillis;
-        scheduler.sleepExactly(tuning.pulseMillis);
-        scheduler.offload(() -> {});
-        return Math.max(0, scheduler.monotonicMillis() - dueMillis);
-    }
-
-    /** The worst quarter is left out, since a few stalls are no reason to move anything. */
-    private static long usualMicros(long[] delaysMillis) {
-        int kept = delaysMillis.length * 3 / 4;
-        return 1 + 1_000 * Arrays.stream(delaysMillis).sorted().limit(kept).sum() / kept;
     }
 
     private void judge(long delayMicros) {
@@ -74,14 +58,16 @@ final class PulseWatch {
                 .map(Report::pulse)
                 .filter(other -> other.delayMicros() > 0)
                 .toList();
+        // One that crawls must become clearly faster, or its roles would go back and forth.
+        slowPulses = isFarSlower(pulse.crawls() ? 2 * delayMicros : delayMicros, neighbours) ? slowPulses + 1 : 0;
         boolean crawls = pulse.crawls()
-                ? verdict.isWaiting() || isFarSlower(2 * delayMicros, neighbours)
-                : state.record().format() >= FORMAT && isFarSlower(delayMicros, neighbours) && hasTakers(neighbours);
+                ? verdict.isWaiting() || slowPulses > 0
+                : state.record().format() >= FORMAT && slowPulses >= tuning.slowPulses && hasTakers(neighbours);
         if (crawls && !pulse.crawls()) {
             LOG.warn(
-                    "{} runs {} ms late, so its neighbours take over its lanes and feeds; is the machine short of CPU?",
-                    state.self(),
-                    delayMicros / 1_000);
+                    "Threads wake {} µs late on {}, so its neighbours take over its lanes and feeds; is it short of CPU?",
+                    delayMicros,
+                    state.self());
             platform.counters().increment(Counter.CRAWLS);
             verdict.fail();
         }
@@ -92,11 +78,12 @@ final class PulseWatch {
         long[] others =
                 neighbours.stream().mapToLong(Pulse::delayMicros).sorted().toArray();
         return others.length >= LEAST_NEIGHBOURS
-                && delayMicros > tuning.crawlMicros + tuning.crawlFactor * others[others.length / 2];
+                && delayMicros > tuning.crawlMicros + tuning.crawlFactor * others[others.length / 3];
     }
 
     /** If the roles themselves are what overloads a node, they must not end up on the last few. */
     private boolean hasTakers(List<Pulse> neighbours) {
-        return neighbours.stream().filter(Pulse::crawls).count() * tuning.nodesPerCrawler < neighbours.size();
+        return (1 + neighbours.stream().filter(Pulse::crawls).count()) * tuning.nodesPerCrawler
+                <= 1 + neighbours.size();
     }
 }

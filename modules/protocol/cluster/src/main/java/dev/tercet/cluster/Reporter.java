@@ -70,21 +70,14 @@ public final class Reporter {
 
     /** Lets gossip pass the news on at once. */
     public void noteTallied(Part part, long epoch) {
-        long least = leastTallied();
         talliedByPart.put(part, epoch);
         talliedByPart.values().removeIf(other -> other < state.progress().watermark());
-        if (leastTallied() > least) {
-            state.changed().fire();
-        }
+        state.changed().fire();
     }
 
     /** How far each of this node's tallies has got. It is much cheaper than a report, and may omit those behind T. */
     Map<Part, Long> tallied() {
         return talliedByPart;
-    }
-
-    private long leastTallied() {
-        return talliedByPart.values().stream().min(Long::compare).orElse(0L);
     }
 
     List<LaneReport> lanes() {

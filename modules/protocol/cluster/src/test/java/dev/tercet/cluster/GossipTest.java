@@ -155,12 +155,25 @@ class GossipTest {
     }
 
     @Test
-    void noNodeCrawlsForStallingNowAndThenOrWhereAllAreSlow() {
+    void noNodeCrawlsForAMomentOrWhereAllAreSlow() {
         world.machines(0).forEach(machine -> machine.setSlowness(20));
-        for (int stall = 0; stall < 20; stall++) {
-            pauseAndRun(world.machine("b-1"), 400, 600);
+        for (int second = 0; second < 20; second++) {
+            world.machine("b-1").setSlowness(second % 2 == 0 ? 20 : 1);
+            world.runFor(900);
             assertThat(cluster.at("c-1").peers().liveReports())
                     .noneMatch(report -> report.pulse().crawls());
+        }
+    }
+
+    @Test
+    void aCrowdOfCrawlingNodesIsToldFromTheRest() {
+        try (Gossipers large = new Gossipers(2, 10, Map.of())) {
+            List<String> crowded = List.of("a-1", "a-2", "a-5", "a-10");
+            crowded.forEach(node -> large.world.machine(node).setSlowness(10));
+            large.world.runFor(3_000);
+            Peers peers = large.at("b-3").peers();
+            assertThat(peers.liveNodes(0).stream().filter(node -> !peers.isPreferred(node)))
+                    .isEqualTo(crowded);
         }
     }
 

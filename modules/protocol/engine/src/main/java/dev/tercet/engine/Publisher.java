@@ -53,20 +53,42 @@ final class Publisher {
         while (true) {
             state.changed().await(() -> peers.speaker().equals(state.self()));
             Progress present = state.progress();
-            if (next(present).isEmpty()) {
-                // A leader that has never published is only watching for a failure.
-                scheduler.sleep(
-                        ownVersion == Long.MIN_VALUE
-                                ? platform.tuning().deadlines().pollMillis
-                                : tuning.publishPollMillis);
-            } else if (present.version() == ownVersion
-                    || !state.changed()
-                            .await(
-                                    () -> state.progress().version() != present.version(),
-                                    rank() * tuning.publisherFailoverMillis)) {
+            Optional<Progress> due = next(present);
+            if (due.isEmpty()) {
+                pause(present);
+            } else if (present.version() == ownVersion) {
+                publish(present, due.get());
+            } else if (!state.changed()
+                    .await(
+                            () -> state.progress().version() != present.version(),
+                            rank() * tuning.publisherFailoverMillis)) {
                 next(present).ifPresent(next -> publish(present, next));
             }
         }
+    }
+
+    /**
+     * Only the tallies' progress is looked at often, since comparing all replicas takes far longer. A speaker that has
+     * not published the present version is only watching for a failure.
+     */
+    private void pause(Progress present) {
+        long endMillis = scheduler.monotonicMillis() + tuning.publishReviewMillis;
+        long pollMillis = present.version() == ownVersion || rank() == 0
+                ? tuning.publishPollMillis
+                : platform.tuning().deadlines().pollMillis;
+        do {
+            scheduler.sleep(pollMillis);
+        } while (scheduler.monotonicMillis() < endMillis && (present.disputed() || finished() <= present.watermark()));
+    }
+
+    /** T stands still on purpose while a site is out of reach, although the shadows go on counting its duty. */
+    private long finished() {
+        Frontier frontier = new Frontier(state, peers);
+        return peers.missingSites().isEmpty()
+                ? Math.min(
+                        frontier.witnessed(),
+                        frontier.finished(platform.tuning().deadlines().lateMillis))
+                : 0;
     }
 
     private void publish(Progress present, Progress next) {
@@ -99,17 +121,10 @@ final class Publisher {
                 new Agreement(state, peers).oddOnesOut());
     }
 
-    /** T stands still on purpose while a site is out of reach, although the shadows go on counting its duty. */
     private Optional<Progress> next(Progress present) {
         Frontier frontier = new Frontier(state, peers);
         boolean disputed = present.disputed() || new Agreement(state, peers).isBroken();
-        long watermark = disputed || !peers.missingSites().isEmpty()
-                ? present.watermark()
-                : Math.max(
-                        present.watermark(),
-                        Math.min(
-                                frontier.witnessed(),
-                                frontier.finished(platform.tuning().deadlines().lateMillis)));
+        long watermark = disputed ? present.watermark() : Math.max(present.watermark(), finished());
         long slack = state.record().epochs(tuning.laneSlackMillis);
         long archived = Math.max(present.archived(), Math.min(watermark, frontier.durable()) - slack);
         // While T moves, the archived epoch goes along with it. A write of its own would make the next T wait.

@@ -8,7 +8,6 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.EngineTuning;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -101,7 +101,9 @@ final class StatusPage {
     /** Whether status would show no absence, shortage or delay. That is far cheaper to tell than a whole status. */
     boolean isCalm() {
         return freshness() == Status.State.FRESH
-                && IntStream.range(0, state.record().sites()).allMatch(site -> peers.isReachable(site) || state.record().isRetired(site))
+                && IntStream.range(0, state.record().sites())
+                        .allMatch(site ->
+                                peers.isReachable(site) || state.record().isRetired(site))
                 && state.record().topology().nodeNames(state.site()).stream().allMatch(peers::isAlive)
                 && shortages().isEmpty();
     }

@@ -47,17 +47,17 @@ public final class ClusterTuning extends DerivedSection {
     /** For this long after a neighbour has been slow to answer, a stall does not make it dead. */
     public final long excuseMillis = 4 * deadlines.freshMillis;
 
-    /** How often a node times its own machine. */
-    public final long pulseMillis = 100;
+    /** How often a node compares its machine's delay in waking threads with its neighbours'. */
+    public final long pulseMillis = 500;
 
-    /** It goes by so many of the last times, which outlast a burst of work. */
-    public final int pulseSamples = 16;
+    /** It must be far slower so many times in a row, which outlasts a burst of work. */
+    public final int slowPulses = 3;
 
-    /** A node crawls if it is this many times as late as most of its neighbours. */
+    /** Far slower is this many times as late as the promptest third of its neighbours. */
     public final int crawlFactor = 3;
 
-    /** It must also be later by this much, since a shorter delay at each step does not add up to anything. */
-    public final long crawlMicros = 3_000;
+    /** It must also be later by this much. Calm rented machines had about 100 µs, and crowded ones ten times that. */
+    public final long crawlMicros = 400;
 
     /** It then gives its roles away for at least this long, since moving a lane delays its records. */
     public final long crawlMillis = 2 * deadlines.freshMillis;
@@ -66,7 +66,7 @@ public final class ClusterTuning extends DerivedSection {
     public final long maxCrawlMillis = 16 * crawlMillis;
 
     /** At most one of so many nodes at a site counts as crawling. */
-    public final int nodesPerCrawler = 4;
+    public final int nodesPerCrawler = 2;
 
     /** After this much silence from another site's leader, gossip tries the next node there. */
     public final long retargetMillis = deadlines.nodeSilenceMillis * 2 / 3;

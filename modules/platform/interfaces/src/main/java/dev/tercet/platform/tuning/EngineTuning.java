@@ -8,6 +8,9 @@ public final class EngineTuning extends DerivedSection {
     /** How often the publisher looks for progress. This adds to the age of every answer, so it is short. */
     public final long publishPollMillis = 20;
 
+    /** How often it looks for whatever else is to be published, while T cannot move. */
+    public final long publishReviewMillis = 200;
+
     /** The archived epoch is published by itself only once T has stood still for this long, which is over a step. */
     public final long archiveAloneMillis = 1_000;
 
