@@ -42,6 +42,7 @@ This is `3ab3b63c`, which counts as `3cb1708c` does. It was offered 700,000 reco
 | Published | | **4,505** | **14,672** | **610** |
 
 A record took 107 s to reach an answer at the median, and 277 s at the p99, nearly all of it in refusals. T was up to 17 s old, which breaks the promise.
+`tercet verify` found no fault in 154,451 counts. It still said WRONG, because the drivers were stopped before their end, and so batches might have been missing from their histories.
 
 | A machine's time | Mean | The most |
 |---|--:|--:|
@@ -74,3 +75,7 @@ Publishing took another 900 ms, where 180 are needed, since the publisher's host
 We also thought of longer epochs as the cure. But stamps must be right within 2 s, which leaves room for a step of one second at most, and Singapore would still have needed 6.2 s for every five.
 
 **The first start was void, and found a bug.** Twenty machines finished their preload minutes after the others had started. The cluster began to replace them, and those moves filled six healthy disks to the last byte. So start no node until all are preloaded. The two starts cost 277 core-hours.
+
+## With racing twins
+
+**Do racing twins, a shadow that does not compute, the sweep of one lap and roles that leave slow nodes end that collapse, with default settings? What is last then?** Crowded hosts and teams of this size exist only on the rented machines, so it takes the same 120.
