@@ -10,17 +10,16 @@ import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Holding;
+import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
-import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -44,15 +43,14 @@ final class CreditLog implements FeedSource {
     private final int regions;
     private final Scheduler scheduler;
     private final Consumer<String> differs;
-    private final Signal freed;
-    private boolean isChanging;
+    private final Mutex changing;
 
     /** @param differs is told of an epoch that has come twice, with other credits */
     CreditLog(Platform platform, Scope scope, ClusterState state, CreditFiles older, Consumer<String> differs) {
         this.scheduler = platform.scheduler();
         this.regions = state.homes().regions();
         this.differs = differs;
-        this.freed = new Signal(scheduler);
+        this.changing = new Mutex(scheduler);
         this.heap = platform.heap().gauge(scope);
         this.state = state;
         this.tuning = platform.tuning().closing();
@@ -79,7 +77,7 @@ final class CreditLog implements FeedSource {
      * @param after the epoch that the chunk follows
      */
     void append(long after, Chunk chunk) {
-        long had = alone(() -> appendNew(chunk));
+        long had = changing.get(() -> appendNew(chunk));
         // Archived epochs may have been skipped.
         long from = Math.max(after, state.progress().archived());
         long to = Math.min(had, chunk.through());
@@ -95,18 +93,7 @@ final class CreditLog implements FeedSource {
 
     /** Lets the archived epochs go. They may lie beyond the end. */
     void dropArchived() {
-        alone(() -> dropThrough(state.progress().archived()));
-    }
-
-    private long alone(LongSupplier change) {
-        freed.await(() -> !isChanging);
-        isChanging = true;
-        try {
-            return change.getAsLong();
-        } finally {
-            isChanging = false;
-            freed.fire();
-        }
+        changing.run(() -> dropThrough(state.progress().archived()));
     }
 
     private void compare(long after, long through, List<Chunk.Item> again) {
@@ -157,10 +144,9 @@ final class CreditLog implements FeedSource {
         return had;
     }
 
-    private long dropThrough(long epoch) {
+    private void dropThrough(long epoch) {
         recent.dropThrough(epoch);
         older.dropThrough(epoch);
-        return epoch;
     }
 
     @Override

@@ -67,6 +67,9 @@ final class Leader {
 
     private @Nullable Exchange exchange;
     private long start;
+    /** Where the credits that it has computed end. The store's position would not do: damage may reset that at any time. */
+    private long credited;
+
     private long work;
     private long records;
     private Agenda agenda = Agenda.EMPTY;
@@ -103,6 +106,7 @@ final class Leader {
                 long from = start;
                 stopwatch.enter(Stage.SEEKING);
                 store.seek(from);
+                credited = from;
                 stopwatch.enter(Stage.IDLE);
                 if (!team.isNobody() && start == from) {
                     computeFromPosition();
@@ -337,7 +341,8 @@ final class Leader {
     /** The credits go first, because the tallies are waiting for them. */
     private void commit(Chunk epochCredits) {
         stopwatch.enter(Stage.LOGGING);
-        credits.append(store.position(), epochCredits);
+        credits.append(credited, epochCredits);
+        credited = epochCredits.through();
         copyCost.addOutput(epochCredits.bytes(), store.commit(epochCredits.through()));
         stopwatch.enter(Stage.IDLE);
     }
