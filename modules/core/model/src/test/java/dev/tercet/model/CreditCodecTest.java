@@ -86,6 +86,25 @@ class CreditCodecTest {
     }
 
     @Test
+    void sharesAreComparedByTheirSumsAndNotByTheirBytes() {
+        long[] subscribers = LongStream.range(47_000_000_001L, 47_000_000_041L).toArray();
+        long[] reversed = LongStream.of(subscribers)
+                .map(one -> subscribers[0] + subscribers[39] - one)
+                .toArray();
+
+        assertThat(share(subscribers, 2)).isNotEqualTo(share(reversed, 2));
+        assertThat(codec.haveSameSum(share(subscribers, 2), share(reversed, 2))).isTrue();
+        assertThat(codec.haveSameSum(share(subscribers, 2), share(reversed, 3))).isFalse();
+        assertThat(codec.haveSameSum(share(subscribers, 2), new byte[0])).isFalse();
+    }
+
+    private byte[] share(long[] subscribers, long closedEach) {
+        long[] closed = LongStream.of(subscribers).map(_ -> closedEach).toArray();
+        return codec.split(Credits.of(1, 0, subscribers, closed, new int[subscribers.length]), Credits.NONE)
+                .getFirst();
+    }
+
+    @Test
     void theFormatDoesNotDrift() {
         Credits arrivals = Credits.of(
                 9, 300, new long[] {47_000_000_001L, 34_000_000_002L, 5}, new long[] {1, 200, 0}, new int[] {0, 2, 9});

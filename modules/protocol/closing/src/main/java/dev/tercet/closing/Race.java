@@ -96,15 +96,22 @@ final class Race {
             Optional<Effort> twin = twins.stream()
                     .filter(effort -> !effort.node().equals(state.self()))
                     .findFirst();
-            slowSpells = twin.filter(other -> holdsUp(other, team)).isPresent() ? slowSpells + 1 : 0;
+            Optional<Effort> slower = twin.filter(other -> isSlower(other, team));
+            slowSpells = slower.isPresent() ? slowSpells : 0;
+            // A spell in which it mostly waited, perhaps for a lane on its own machine, clears nothing.
+            if (slower.filter(other -> other.own() > tuning.holdingUpShare).isPresent()
+                    && ++slowSpells >= tuning.slowSpells) {
+                help();
+            }
             loadedTwin = twin.filter(this::isWorthRacing).map(Effort::node);
         }
-        if (slowSpells >= tuning.slowSpells
-                || loadedTwin
-                        .filter(node -> peers.fitness(node) == Fitness.SLOW)
-                        .isPresent()) {
-            helpsUntilMillis = scheduler.monotonicMillis() + tuning.helpsTwinMillis;
+        if (loadedTwin.filter(node -> peers.fitness(node) == Fitness.SLOW).isPresent()) {
+            help();
         }
+    }
+
+    private void help() {
+        helpsUntilMillis = scheduler.monotonicMillis() + tuning.helpsTwinMillis;
     }
 
     /** A team that is always busy, though most of its leaders only wait, has stragglers, and needs the race most. */
@@ -138,16 +145,14 @@ final class Race {
     }
 
     /** A node that is slow for leading more parts than this one gets no help, which would only pass the burden on. */
-    private boolean holdsUp(Effort leader, List<Effort> team) {
+    private boolean isSlower(Effort leader, List<Effort> team) {
         List<Effort> others =
                 team.stream().filter(mate -> !mate.node().equals(leader.node())).toList();
         long ledHere = team.stream()
                 .filter(mate -> mate.node().equals(state.self()) && !mate.part().equals(part))
                 .count();
         double burden = ledHere == 0 ? 1 : Math.max(1, (double) (team.size() - others.size()) / ledHere);
-        return leader.own() > tuning.holdingUpShare
-                && !others.isEmpty()
-                && leader.own() > tuning.slowerFactor * burden * usualOwn(others);
+        return !others.isEmpty() && leader.own() > tuning.slowerFactor * burden * usualOwn(others);
     }
 
     private static double usualOwn(List<Effort> efforts) {

@@ -38,6 +38,7 @@ public final class Slowness {
     private final Map<Part, Long> coldUntilMillis = new HashMap<>();
 
     private final Map<Part, Integer> lostSpells = new HashMap<>();
+    private final Map<Part, Long> trailedEpochs = new HashMap<>();
 
     public Slowness(Platform platform, ClusterState state, Peers peers) {
         this.platform = platform;
@@ -62,6 +63,7 @@ public final class Slowness {
             List<Part> hot = graphs.stream().map(GraphReport::part).toList();
             coldUntilMillis.keySet().retainAll(hot);
             lostSpells.keySet().retainAll(hot);
+            trailedEpochs.keySet().retainAll(hot);
             hot.forEach(part ->
                     coldUntilMillis.putIfAbsent(part, platform.scheduler().monotonicMillis() + tuning.coldMillis));
             List<Effort> all = efforts.look(hot);
@@ -92,10 +94,11 @@ public final class Slowness {
         }
     }
 
-    /** One that has been away is behind through no fault of its machine. */
+    /** One that has merely been away is behind too, but gains ground. */
     private boolean trails(GraphReport own, Effort twin) {
-        return (own.state() == GraphReport.State.READY || lostSpells.containsKey(own.part()))
-                && twin.applied() - own.applied() > state.record().epochs(tuning.lostRaceMillis);
+        long epochs = twin.applied() - own.applied();
+        Long before = trailedEpochs.put(own.part(), epochs);
+        return before != null && epochs >= before && epochs > state.record().epochs(tuning.lostRaceMillis);
     }
 
     private boolean isOutrun(Effort own, Effort twin) {

@@ -23,6 +23,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Stage;
+import dev.tercet.platform.tuning.Tuning;
 import dev.tercet.store.Stores;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -64,6 +65,7 @@ final class Rig implements AutoCloseable {
     final World world;
 
     private final long seed;
+    private final Tuning tuning;
     private final ClusterRecord record;
     private final Map<String, Membership> memberships = new HashMap<>();
     private final Map<Long, Set<Long>> contacts = new HashMap<>();
@@ -75,6 +77,11 @@ final class Rig implements AutoCloseable {
     private int boots;
 
     Rig(long seed) {
+        this(seed, Tuning.SHIPPED);
+    }
+
+    Rig(long seed, Tuning tuning) {
+        this.tuning = tuning;
         Topology topology = Topologies.of(List.of(6, 1), new Settings(100, 1, null, 600, null).withParts(PARTS, 2));
         List<List<String>> hosts = IntStream.range(0, PARTS)
                 .mapToObj(part -> List.of(LEADERS.get(part / 2), SPARE))
@@ -92,7 +99,7 @@ final class Rig implements AutoCloseable {
 
     void boot(String node) {
         Machine machine = world.machine(node);
-        Platform platform = machine.boot();
+        Platform platform = machine.boot(tuning);
         long first = record.firstEpoch();
         Membership membership = new Membership(
                 platform,

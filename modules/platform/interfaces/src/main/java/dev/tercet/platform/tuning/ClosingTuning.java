@@ -98,7 +98,7 @@ public final class ClosingTuning extends DerivedSection {
     /** A leader can hold its team up only if it works for at least this share of a spell. */
     public final double holdingUpShare = 0.4;
 
-    /** It must do so in so many spells in a row, since one may hold a pause of the collector, or a burst of rewrites. */
+    /** It must do so in so many spells, and keep pace in none between them, since one may hold a pause of the collector, or a burst of rewrites. */
     public final int slowSpells = 2;
 
     /** Its twin then races it for at least this long. */

@@ -1,0 +1,116 @@
+package dev.tercet.closing;
+
+import static dev.tercet.closing.Rig.LEADERS;
+import static dev.tercet.closing.Rig.SPARE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Stage;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With a cramped tuning, even the rig's few records are worth a race. The rig checks every epoch's credits. */
+class RaceTest {
+    private static final List<String> OTHERS = LEADERS.subList(1, LEADERS.size());
+
+    private final Rig rig = new Rig(1, Tuning.from(Draw.random(new Random(1), true)));
+
+    @BeforeEach
+    void awaitRace() {
+        rig.world.runUntil(() -> rig.count(Counter.GRAPH_RACES, List.of(SPARE)) >= 8, 20_000);
+        rig.world.runFor(1_000);
+        assertThat(spareComputes()).isTrue();
+    }
+
+    @AfterEach
+    void stop() {
+        try (rig) {
+            rig.assertCatchesUp();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a-1", SPARE})
+    void aTwinThatStandsStillHoldsNobodyUpAndComesBackWithoutARewind(String twin) {
+        long disturbances = disturbances();
+        long compared = rig.count(Counter.GRAPH_LETTERS_COMPARED, OTHERS);
+
+        rig.world.machine(twin).pause();
+        for (int look = 0; look < 20; look++) {
+            long epoch = epochOfATeamMate();
+            rig.world.runFor(300);
+            assertThat(epochOfATeamMate()).isGreaterThan(epoch);
+        }
+        rig.world.machine(twin).resume();
+        rig.world.runFor(8_000);
+
+        assertThat(rig.stagesDuring(1_000, List.of(twin))).contains(Stage.COMPUTING);
+        assertThat(disturbances()).isEqualTo(disturbances);
+        assertThat(rig.count(Counter.GRAPH_LETTERS_COMPARED, OTHERS)).isGreaterThan(compared);
+    }
+
+    @Test
+    void aDeathMakesNobodyStartAgain() {
+        long disturbances = disturbances();
+
+        rig.world.machine("a-1").kill();
+        rig.world.runFor(4_000);
+
+        assertThat(disturbances()).isEqualTo(disturbances);
+    }
+
+    @Test
+    void aTwinThatCrawlsSitsOutAndCopies() {
+        long disturbances = disturbances();
+
+        rig.world.machine("a-1").setSlowness(100);
+        rig.world.runFor(8_000);
+
+        assertThat(rig.count(Counter.GRAPH_RACES_LOST, List.of("a-1"))).isPositive();
+        assertThat(disturbances()).isEqualTo(disturbances);
+    }
+
+    @Test
+    void theRaceEndsWhenEveryMachineIsOverworked() {
+        rig.world.machines().forEach(machine -> machine.setSlowness(30));
+
+        rig.world.runFor(9_000);
+
+        assertThat(spareComputes()).isFalse();
+        rig.world.machines().forEach(machine -> machine.setSlowness(1));
+    }
+
+    @Test
+    void itEndsWhenTheRecordsDo() {
+        rig.stopRecords();
+
+        rig.world.runFor(9_000);
+
+        assertThat(rig.stagesDuring(1_000, List.of(SPARE))).isEmpty();
+    }
+
+    private boolean spareComputes() {
+        return rig.stagesDuring(1_000, List.of(SPARE)).contains(Stage.COMPUTING);
+    }
+
+    private long epochOfATeamMate() {
+        return rig.at("a-2")
+                .peers()
+                .report("a-2")
+                .orElseThrow()
+                .graphs()
+                .getFirst()
+                .logged();
+    }
+
+    private long disturbances() {
+        return rig.count(Counter.GRAPH_REWINDS, OTHERS) + rig.count(Counter.GRAPH_LEADER_STARTS, OTHERS);
+    }
+}
