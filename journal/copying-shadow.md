@@ -1,5 +1,7 @@
 # A shadow that copies
 
+This page is about format 10. [Sketches](sketches.md) have since replaced the copies of whole changes, the limit on the share of new edges, and the way that samples are checked.
+
 **Problem.** Both of a duty's sites looked up every record. On a settled graph 95% of the records are repeats, so the second site does half of all lookups only to learn that little has changed.
 It already copied the home site's results while that [read from disk](beyond-memory.md), but not while the graph fitted in memory, and nothing then checked the computation.
 
