@@ -90,6 +90,11 @@ public final class Peers {
         return noted.isEmpty() && wasPaused() ? OptionalLong.of(lastTickMillis) : noted;
     }
 
+    /** How long this process may stand still at any moment, if it has done so again and again lately, and otherwise 0. */
+    public long likelyPauseMillis() {
+        return pauses.likelyMillis(scheduler.monotonicMillis());
+    }
+
     /**
      * Fails with NOT_READY if a request that was taken up at that moment may have waited through a pause so long that
      * its sender has gone elsewhere.

@@ -103,7 +103,9 @@ final class BatchRouter {
      */
     Ingest.Receipt save(Ingest.Batch batch, CostGate costs, LongSupplier spentMillis) {
         // The clock is read first, so that a pause in between can only shorten the time.
-        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis).minus(spentMillis.getAsLong());
+        // A node that keeps pausing gives up sooner, since its next pause may come just when the reply is due.
+        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis)
+                .minus(spentMillis.getAsLong() + Math.min(peers.likelyPauseMillis(), tuning.replyMillis / 2));
         Deadline stampBy = deadline.minus(tuning.confirmMillis);
         // An overloaded node gets many retries, and must not weigh those that it would refuse anyway.
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {

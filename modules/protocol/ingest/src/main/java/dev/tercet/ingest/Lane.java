@@ -59,6 +59,7 @@ final class Lane {
     private final LaneFeed feed;
     private final LastBatch lastBatch;
     private final LaneGate gate;
+    private final SecondSitePace secondSite;
     private final Uplink uplink;
     private final TrafficMix traffic;
     private final Signal loaded;
@@ -111,6 +112,8 @@ final class Lane {
                 LaneId.all(record).indexOf(id),
                 health::epochBudget);
         gate = new LaneGate(platform, health, id, configuredPerS, settings, stamper, laggards, epochLimit);
+        secondSite = new SecondSitePace(
+                platform.tuning().admission(), scheduler.monotonicMillis(), state.watermarkMillis(), archivedStamp());
         uplink = new Uplink(platform, network, log::partner);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
@@ -130,6 +133,7 @@ final class Lane {
                 if (peers.isPreferred(state.self())) {
                     handoverUntilMillis = scheduler.monotonicMillis() + tuning.slowConfirmMillis;
                 }
+                secondSite.observe(scheduler.monotonicMillis(), state.watermarkMillis(), archivedStamp(), records);
                 gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 coarseness.observe(peers.liveReports());
@@ -246,6 +250,7 @@ final class Lane {
         long epoch = 0;
         if (!isResend(batchId)) {
             checkRoom();
+            secondSite.admit(scheduler.monotonicMillis(), batch.records());
             uplink.requireRoom(batch, stampBy.get());
             epoch = gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
         }
@@ -471,6 +476,10 @@ final class Lane {
             }
             scheduler.sleep(pollMillis);
         }
+    }
+
+    private long archivedStamp() {
+        return settings.stampOf(state.progress().archived());
     }
 
     private boolean hasNewerLeader() {

@@ -9,6 +9,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,28 @@ class DeadlineTest {
             Reply refusal = send(cluster, "a-1", Cluster.batch("p", 1, 10_000));
             assertThat(refusal.tookMillis).isLessThan(PROMISED_MILLIS);
             assertThat(refusal.code).isEqualTo(ErrorCode.NOT_READY);
+        }
+    }
+
+    /** Its lane cannot reach a second site, so each batch waits for as long as it may. */
+    @Test
+    void aNodeThatStandsStillMostOfTheTimeRepliesInTime() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
+            Machine machine = cluster.world.machine("a-1");
+            CompletableFuture<Long> tookMillis = new CompletableFuture<>();
+            for (int round = 0; round < 8; round++) {
+                if (round == 3) {
+                    cluster.world.cutSite(0);
+                    long sentMillis = cluster.world.nowMillis();
+                    tookMillis = cluster.send("a-1", Cluster.batch("p", round, 10))
+                            .handle((_, _) -> cluster.world.nowMillis() - sentMillis);
+                }
+                cluster.world.runFor(140);
+                machine.pause();
+                cluster.world.runFor(1_860);
+                machine.resume();
+            }
+            assertThat(tookMillis.getNow(Long.MAX_VALUE)).isBetween(1_000L, PROMISED_MILLIS);
         }
     }
 

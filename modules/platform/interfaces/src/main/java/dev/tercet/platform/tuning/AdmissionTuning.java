@@ -80,6 +80,18 @@ public final class AdmissionTuning extends DerivedSection {
     /** But a gain of this many seconds each second is always enough. It works off ten minutes in four. */
     public final double mostNeededGain = 2.5;
 
+    /** How often a lane looks at how far the slower site of every part has got. One that is nearer to T has caught up. */
+    public final long secondSiteLookMillis = 60_000;
+
+    /** Lanes slow down for a site that has lost this much ground. One at three quarters of the load may lose it in a busy hour. */
+    public final long secondSiteLossMillis = 15 * secondSiteLookMillis;
+
+    /** They then admit this share of what the site stores, and leave it the rest for catching up. */
+    public final double secondSiteShare = 2.0 / 3;
+
+    /** A site that has stored nothing for this long has stopped, and is not just rewriting its files. */
+    public final long secondSiteStillMillis = 5 * secondSiteLookMillis;
+
     /** A failover must end this soon for T to stay fresh. A longer stall is an overload, or else an outage. */
     public final long failoverMillis = deadlines.freshMillis * 2 / 3;
 
