@@ -21,6 +21,8 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parents[2]
 sys.path[:0] = [str(HERE / "bin"), str(HERE / "clients/python")]
+import tercet  # noqa: E402
+
 SUITE = runpy.run_path(str(HERE / "bin/suite"))
 DEAD_S, RETURNED_S = 10, 25
 # The batches of the last seconds before a fault are still on their way when it comes.
@@ -29,8 +31,6 @@ EARLY_S = 2
 
 def ask(folder: Path, site: str, finished: threading.Event, waits: list[tuple[float, float]]) -> None:
     """One analyst with our Python client, which is given the nodes of one site. A question that fails has waited for ever."""
-    import tercet
-
     client = tercet.Client.from_cluster(folder, site)
     while not finished.wait(0.1):
         asked = time.time()
@@ -39,6 +39,15 @@ def ask(folder: Path, site: str, finished: threading.Event, waits: list[tuple[fl
             waits.append((asked, time.time() - asked))
         except tercet.TercetError:
             waits.append((asked, math.inf))
+
+
+def describe_sites(names: list[str], folder: Path) -> Path:
+    """Without a list of nodes, each site gets two. Every node then leads a lane, and the first is a voter."""
+    topology = json.loads(SUITE["describe_sites"](SUITE["Run"](sites=tuple(names)), folder).read_text())
+    for site in topology["sites"]:
+        del site["nodes"]
+    (folder / "sites.json").write_text(json.dumps(topology))
+    return folder / "sites.json"
 
 
 def trouble(cluster: Any, victims: list[str], start: float) -> None:
@@ -72,7 +81,7 @@ def main() -> int:
     arguments = parser.parse_args()
     folder = Path(tempfile.mkdtemp(prefix="tercet-deaths"))
     cluster, history = SUITE["Cluster"](arguments.checkout, folder / "cluster"), folder / "load.jsonl.gz"
-    sites = f"--topology {SUITE['describe_sites'](SUITE['Run'](sites=tuple(arguments.sites)), folder)}"
+    sites = f"--topology {describe_sites(arguments.sites, folder)}"
     seconds = arguments.warm_up + len(arguments.victims) * (DEAD_S + RETURNED_S)
     waits: list[tuple[float, float]] = []
     try:

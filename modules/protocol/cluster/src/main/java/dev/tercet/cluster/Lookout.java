@@ -17,11 +17,13 @@ import java.util.function.LongSupplier;
  * a third node must fail too, as in SWIM, since only the path may be broken. A neighbour that has lately been slow to answer gets the whole time, so a machine that keeps pausing is given up wrongly only once.
  */
 final class Lookout {
+    private record Verdict(long atMillis, boolean hasRefused) {}
+
     private final Scheduler scheduler;
     private final Registry registry;
     private final ClusterTuning tuning;
     private final Promptness promptness;
-    private final Map<String, Long> givenUpMillis = new HashMap<>();
+    private final Map<String, Verdict> givenUp = new HashMap<>();
     private final Map<String, Long> excusedUntilMillis = new HashMap<>();
     private int verdicts;
 
@@ -53,7 +55,7 @@ final class Lookout {
             return false;
         }
         scheduler.sleep(Math.max(0, heard + tuning.missedReportMillis - scheduler.monotonicMillis()));
-        return heardMillis.getAsLong() == heard && giveUp(node);
+        return heardMillis.getAsLong() == heard && giveUp(node, reply.isCompletedExceptionally());
     }
 
     private void awaitOnce(CompletableFuture<?> reply) {
@@ -79,20 +81,26 @@ final class Lookout {
     void hearOfDeaths(List<String> before, List<String> now, String self) {
         List<String> news = now.stream().filter(node -> !before.contains(node)).toList();
         if (news.size() == 1 && !now.contains(self)) {
-            giveUp(news.getFirst());
+            giveUp(news.getFirst(), false);
         }
     }
 
     /** A report that comes soon after the verdict may have been forwarded, and be older than the node's death. */
     void hearFrom(String node) {
-        Long verdictMillis = givenUpMillis.get(node);
-        if (verdictMillis != null && scheduler.monotonicMillis() - verdictMillis >= tuning.verdictMillis) {
-            givenUpMillis.remove(node);
+        Verdict verdict = givenUp.get(node);
+        if (verdict != null && scheduler.monotonicMillis() - verdict.atMillis >= tuning.verdictMillis) {
+            givenUp.remove(node);
         }
     }
 
     boolean hasGivenUp(String node) {
-        return givenUpMillis.containsKey(node);
+        return givenUp.containsKey(node);
+    }
+
+    /** Whether it has been given up, but is not known to have refused a call. */
+    boolean mayHaveStalled(String node) {
+        Verdict verdict = givenUp.get(node);
+        return verdict != null && !verdict.hasRefused;
     }
 
     /** It grows with each, which the other nodes should hear of at once. */
@@ -100,8 +108,8 @@ final class Lookout {
         return verdicts;
     }
 
-    private boolean giveUp(String node) {
-        boolean isNews = givenUpMillis.putIfAbsent(node, scheduler.monotonicMillis()) == null;
+    private boolean giveUp(String node, boolean hasRefused) {
+        boolean isNews = givenUp.putIfAbsent(node, new Verdict(scheduler.monotonicMillis(), hasRefused)) == null;
         if (isNews) {
             verdicts++;
             registry.avoid(node);

@@ -51,7 +51,7 @@ public final class Peers {
     private final Map<String, Report> laneLeaders = new TreeMap<>();
     private final Map<Part, Holders> holders = new HashMap<>();
     private int holdersVersion;
-    private final Predicate<Heard> isAlive = this::isAlive;
+    private final Predicate<Heard> holdsParts = this::holdsParts;
     private final Map<Integer, HeardSummary> summaries = new HashMap<>();
     private final Map<String, Fitness> unfit = new TreeMap<>();
     private final Comparator<String> fitterFirst = Comparator.comparing(node -> unfit.getOrDefault(node, Fitness.FIT));
@@ -386,7 +386,7 @@ public final class Peers {
             holders.clear();
         }
         Holders known = holders.get(part);
-        if (known == null || !known.hasSameLiveNodes(isAlive)) {
+        if (known == null || !known.hasSameLiveNodes(holdsParts)) {
             List<Heard> nodes = new ArrayList<>();
             for (String node : state.record().replicas(part)) {
                 Heard last = byName.get(node);
@@ -394,7 +394,7 @@ public final class Peers {
                     nodes.add(last);
                 }
             }
-            known = new Holders(part, nodes, isAlive, fitterFirst);
+            known = new Holders(part, nodes, holdsParts, fitterFirst);
             holders.put(part, known);
         }
         return known;
@@ -417,6 +417,14 @@ public final class Peers {
         return ofSite != null
                 && isInReach(last.site, ofSite)
                 && !ofSite.summary.downNodes().contains(node);
+    }
+
+    /** A neighbour that may only have stalled keeps its parts for the whole silence, since waking a twin takes longer. */
+    private boolean holdsParts(Heard last) {
+        return isAlive(last)
+                || (lookout.mayHaveStalled(last.report.node())
+                        && isRecent(last)
+                        && !state.record().isRetired(last.site));
     }
 
     private boolean isInReach(int site, HeardSummary last) {
