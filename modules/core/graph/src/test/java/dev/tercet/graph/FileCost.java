@@ -10,7 +10,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
-/** Times the rewriting of a settled shard's file, and lookups of ages in it, on one thread. See journal/layers.md. */
+/** Times the rewriting of a settled shard's file, and reading its rows and ages, on one thread. See journal/layers.md. */
 final class FileCost {
     private static final int ROWS = 100_000;
     private static final int NOW = Dates.of(1_800_000_000_000L);
@@ -62,11 +62,28 @@ final class FileCost {
                         .map(_ -> nanos(() -> new Rows().states(group, asked, false)))
                         .sorted()
                         .toArray()[30];
+                long[] read = {0};
+                double reading = nanos(() -> read[0] = readRows(group, asked));
                 System.out.printf(
-                        "rewriting %.1f ns an entry, a lookup %.0f ns, the file's hash %x%n",
-                        rewriting / entries, looking / asked.size(), hash[0]);
+                        "%.2f bytes an entry, rewriting %.1f ns an entry, reading %.2f, a lookup %.0f ns, the file's hash %x%n",
+                        (double) pages.size() * Page.BYTES / entries, rewriting / entries, reading / read[0], looking / asked.size(), hash[0]);
             }
         }
+    }
+
+    /** Returns how many entries the rows have. */
+    private static long readRows(ShardGroup group, Entries asked) {
+        Rows rows = new Rows();
+        LongList row = new LongList();
+        long entries = 0;
+        for (int start = 0, end; start < asked.size(); start = end) {
+            end = rows.take(group, asked, start);
+            rows.fetch();
+            for (int next = 0; next < rows.size(); next++) {
+                entries += rows.read(next, row).size;
+            }
+        }
+        return entries;
     }
 
     /** Four in five are of one region. */
