@@ -1,13 +1,22 @@
 package dev.tercet.graph;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Looks many sorted entries up in the shards' files. It first works out every entry's page, so it reads no other, and can
  * read as far ahead as the cache has room. Like {@link Rows}, it takes one step at a time for a whole batch.
  */
 final class FileLookup {
+    /** Copying a page costs as much as several reads. So a cold cache fills by degrees, and no epoch pays for all of it. */
+    private static final int LOOKUPS_PER_COPY = 4;
+
     private final Entries entries;
     private final boolean withDates;
     private final Probe scratch;
+
+    /** If there are any, they are offered the pages that are read. */
+    private final @Nullable HalfPages halves;
+
     private final long[] states;
     private final int[] pages;
     private final Prefetch prefetch = new Prefetch();
@@ -19,37 +28,57 @@ final class FileLookup {
     /** Each piece's place in the directory of its page, or -1. */
     private final int[] places = new int[Rows.BATCH];
 
+    private int copiesLeft;
     private int size;
     /** The pages of the entries before this one have been asked for. */
     private int wantedEnd;
 
-    private FileLookup(Entries entries, boolean withDates, Probe scratch) {
+    private FileLookup(Entries entries, boolean withDates, Probe scratch, @Nullable HalfPages halves) {
         this.entries = entries;
         this.withDates = withDates;
         this.scratch = scratch;
+        this.halves = halves;
         states = new long[entries.size()];
         pages = new int[entries.size()];
     }
 
     /** Like {@link Rows#states}, but as the files have them. */
     static long[] states(ShardGroup group, Entries entries, boolean withDates, Probe scratch) {
-        FileLookup lookup = new FileLookup(entries, withDates, scratch);
+        FileLookup lookup = new FileLookup(entries, withDates, scratch, null);
         for (int from = 0, to; from < entries.size(); from = to) {
             to = entries.rowStart(from, group.sharding.firstKey(group.sharding.shardOfKey(entries.key(from)) + 1));
-            lookup.inShard(group.shardOf(entries.key(from)), group.sharding, from, to);
+            Shard shard = group.shardOf(entries.key(from));
+            if (withDates || !shard.hasHalfPages()) {
+                lookup.inFile(shard.stored(), from, to);
+            } else {
+                System.arraycopy(inHalfPages(shard, entries, from, to, scratch), 0, lookup.states, from, to - from);
+            }
         }
         return lookup.states;
     }
 
-    private void inShard(Shard shard, Sharding sharding, int from, int to) {
-        Fences fences = shard.stored().fences;
-        long descents = 0;
+    /** The states of a range of one shard's entries, without dates. It reads, and copies, the pages that have no copy. */
+    static long[] inHalfPages(Shard shard, Entries entries, int from, int to, Probe scratch) {
+        long[] states = new long[to - from];
+        LongList places = shard.halves().lookUp(entries, from, to, states);
+        Entries others = new Entries(places.size);
+        for (int i = 0; i < places.size; i++) {
+            others.add(entries.key((int) places.values[i]), entries.neighbour((int) places.values[i]));
+        }
+        FileLookup lookup = new FileLookup(others, false, scratch, shard.halves());
+        lookup.copiesLeft = Math.ceilDiv(to - from, LOOKUPS_PER_COPY);
+        lookup.inFile(shard.stored(), 0, others.size());
+        for (int i = 0; i < places.size; i++) {
+            states[(int) places.values[i] - from] = lookup.states[i];
+        }
+        return states;
+    }
+
+    private void inFile(FileRows file, int from, int to) {
         for (int i = from; i < to; i++) {
             long key = entries.key(i);
-            pages[i] = fences.pageOf(key, fences.pageBefore(key), entries.neighbour(i));
-            descents |= entries.neighbour(i) - sharding.number(key) - 1;
+            pages[i] = file.fences.pageOf(key, file.fences.pageBefore(key), entries.neighbour(i));
         }
-        FileRows file = withDates || descents < 0 ? shard.stored() : shard.storedLarger();
         int start = from;
         while (start < to && pages[start] < 0) {
             start++;
@@ -62,6 +91,9 @@ final class FileLookup {
             findRows(file);
             prefetchAges();
             readStates();
+            for (int piece = 0; piece < size && halves != null && copiesLeft > 0; piece++) {
+                copiesLeft -= halves.offer(pages[starts[piece]], addresses[piece]) ? 1 : 0;
+            }
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tercet.graph;
 
-import org.jspecify.annotations.Nullable;
-
 /** One shard file, read through the cache. Pages are given as addresses, which hold until the cache's next read. */
 final class FileRows {
     final Fences fences;
@@ -11,23 +9,10 @@ final class FileRows {
     private final PageCache cache;
     private final PageCache.Table table;
 
-    /** Null if it gives whole pages only. */
-    private final @Nullable HalfPages halves;
-
     FileRows(ShardFile file, PageCache cache) {
-        this(cache, new PageCache.Table(file), null);
-    }
-
-    private FileRows(PageCache cache, PageCache.Table table, @Nullable HalfPages halves) {
         this.cache = cache;
-        this.table = table;
-        this.halves = halves;
-        fences = table.file.fences();
-    }
-
-    /** The same file, except that a row may lack neighbours below its own number. */
-    FileRows through(HalfPages copies) {
-        return new FileRows(cache, table, copies);
+        table = new PageCache.Table(file);
+        fences = file.fences();
     }
 
     ShardFile file() {
@@ -52,7 +37,7 @@ final class FileRows {
     }
 
     void want(int page) {
-        if (page >= 0 && halfOf(page) == 0) {
+        if (page >= 0) {
             cache.want(table, page);
         }
     }
@@ -69,27 +54,11 @@ final class FileRows {
 
     /** Zero unless the cache has the page. */
     long peek(int page) {
-        if (page < 0) {
-            return 0;
-        }
-        long half = halfOf(page);
-        return half != 0 ? half : cache.peek(table, page);
+        return page < 0 ? 0 : cache.peek(table, page);
     }
 
     long page(int page) {
-        long half = halfOf(page);
-        if (half != 0) {
-            return half;
-        }
-        long whole = cache.page(table, page);
-        if (halves != null) {
-            halves.offer(page, whole);
-        }
-        return whole;
-    }
-
-    private long halfOf(int page) {
-        return halves == null ? 0 : halves.find(page);
+        return cache.page(table, page);
     }
 
     /**

@@ -1,15 +1,14 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.offheap.Memory;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of a file's pages that list each edge only at its smaller end, which is where records are looked up. They answer
- * twice as many lookups as whole pages would in the same memory. A file never changes, so they cannot go out of date.
+ * over twice as many lookups as whole pages would in the same memory, and faster. A file never changes, so they cannot go
+ * out of date.
  *
- * <p>A copy is laid out as a {@link Page}, with the same rows and ages, but no dates and no padding. Pages are copied as lookups come
- * to them, until there is no more room.
+ * <p>Each is a {@link HalfPage}. Pages are copied as lookups come to them, until there is no more room.
  */
 final class HalfPages implements AutoCloseable {
     private static final int MAX_SLAB_BITS = 21;
@@ -17,6 +16,12 @@ final class HalfPages implements AutoCloseable {
 
     /** The room grows in this many steps, so that whole pages give way no faster than their copies come. */
     private static final int STEPS = 6;
+
+    /** The place of a page whose copy would be no smaller. */
+    private static final long NOT_WORTH_IT = -1;
+
+    /** The head, runs, keys and upper columns of a usual copy. */
+    private static final int FRONT_BYTES = 256;
 
     private final Memory memory = new Memory();
     private final ShardFile file;
@@ -31,10 +36,7 @@ final class HalfPages implements AutoCloseable {
 
     private long mostSlabs;
 
-    private final RunReader reader = new RunReader();
-    private final RunWriter writer = new RunWriter();
-    private final LongList run = new LongList(0);
-    private byte[] copy = {};
+    private @Nullable Halver halver;
 
     HalfPages(ShardFile file) {
         this.file = file;
@@ -79,34 +81,81 @@ final class HalfPages implements AutoCloseable {
         }
         if (places.length == 0 || !isOn()) {
             places = new long[isOn() ? file.dataPages() : 0];
+            halver = null;
         }
         return mostBytes();
     }
 
-    /** The address of the page's copy, or 0. */
-    long find(int page) {
-        return places[page] == 0 ? 0 : address(places[page]);
+    /**
+     * Sets the states (see {@link Value}) of those in a range of sorted entries that the copies can answer for.
+     *
+     * @param states one for each entry of the range
+     * @return the places of the others
+     */
+    LongList lookUp(Entries entries, int from, int to, long[] states) {
+        Fences fences = file.fences();
+        Sharding sharding = file.identity().sharding();
+        Prefetch prefetch = new Prefetch();
+        LongList others = new LongList(to - from + 1);
+        int[] asked = new int[Rows.BATCH];
+        long[] copies = new long[Rows.BATCH];
+        long[] buckets = new long[Rows.BATCH];
+        for (int next = from; next < to; ) {
+            int size = 0;
+            for (; next < to && size < Rows.BATCH; next++) {
+                long key = entries.key(next);
+                int page = fences.pageOf(key, fences.pageBefore(key), entries.neighbour(next));
+                long place = page < 0 || entries.neighbour(next) <= sharding.number(key) ? 0 : places[page];
+                // Each entry is written to both lists, and kept by one, since the processor could not guess which.
+                int hasCopy = (int) (-place >>> 63);
+                asked[size] = next;
+                copies[size] = place;
+                size += hasCopy;
+                others.values[others.size] = next;
+                others.size += 1 - hasCopy;
+            }
+            for (int i = 0; i < size; i++) {
+                copies[i] = address(copies[i]);
+                prefetch.add(copies[i], copies[i] + FRONT_BYTES);
+            }
+            prefetch.run();
+            for (int i = 0; i < size; i++) {
+                buckets[i] = HalfPage.bucketOf(copies[i], entries.neighbour(asked[i]));
+                prefetch.add(HalfPage.cellsOf(copies[i], buckets[i]));
+            }
+            prefetch.run();
+            for (int i = 0; i < size; i++) {
+                states[asked[i] - from] =
+                        HalfPage.stateIn(copies[i], buckets[i], entries.key(asked[i]), entries.neighbour(asked[i]));
+            }
+        }
+        return others;
     }
 
-    /** Copies a page that has no copy yet, if there is room. */
-    void offer(int page, long whole) {
+    /**
+     * Copies a page that has no copy yet, if there is room. Its slab has room for a whole page from there on.
+     *
+     * @return whether that took any work
+     */
+    boolean offer(int page, long whole) {
         long left = -usedBytes & (1L << slabBits) - 1;
-        long place = usedBytes + (left < Page.BYTES ? left : 0);
-        if (place >>> slabBits >= mostSlabs) {
-            return;
+        long place = usedBytes + (left < Page.BYTES + HalfPage.PADDING ? left : 0);
+        if (place >>> slabBits >= mostSlabs || places[page] != 0) {
+            return false;
         }
-        int bytes = halve(whole);
+        halver = halver == null ? new Halver(file.identity().sharding()) : halver;
+        int bytes = halver.halve(whole);
+        if (bytes == 0) {
+            places[page] = NOT_WORTH_IT;
+            return true;
+        }
         if (place >>> slabBits == slabs.size) {
             slabs.add(memory.allocate(1L << slabBits));
         }
-        if (bytes > Page.BYTES) {
-            // A full page without ages leaves out their ends. Unless it is kept as it is, every read halves it again.
-            bytes = Page.BYTES;
-            Raw.read(whole, copy, bytes);
-        }
-        Raw.write(copy, address(place), bytes);
+        halver.writeTo(address(place), bytes);
         places[page] = place;
-        usedBytes = place + (bytes + Long.BYTES - 1 & -Long.BYTES);
+        usedBytes = place + bytes;
+        return true;
     }
 
     @Override
@@ -116,34 +165,5 @@ final class HalfPages implements AutoCloseable {
 
     private long address(long place) {
         return slabs.values[(int) (place >>> slabBits)] + (place & (1L << slabBits) - 1);
-    }
-
-    /** Fills {@link #copy}, and returns its length. A row keeps its last neighbour in any case, and so its place. */
-    private int halve(long whole) {
-        int rows = Page.rows(whole);
-        copy = copy.length > 0 ? copy : new byte[4 * Page.BYTES];
-        ByteBuffer out = ByteBuffer.wrap(copy).order(ByteOrder.LITTLE_ENDIAN).position(Page.DIRECTORY_AT);
-        writer.clear();
-        for (int row = 0; row < rows; row++) {
-            long subscriber = file.identity().sharding().number(Page.key(whole, row));
-            out.putLong(Page.directoryWord(Page.key(whole, row), writer.size));
-            Page.loadRuns(whole, row, reader);
-            while (reader.next()) {
-                if (reader.limit() > subscriber) {
-                    run.size = 0;
-                    reader.unpack(run);
-                    int from = LongList.lowerBound(run.values, 0, run.size, subscriber);
-                    writer.writeRun(run.values, Math.min(from, run.size - 1), run.size);
-                }
-            }
-        }
-        out.putChar(Page.CRC_BYTES, Page.rowsWithoutDates(whole))
-                .putChar(Page.CRC_BYTES + Character.BYTES, (char) writer.size);
-        out.put(writer.bytes, 0, writer.size);
-        int agesAt = Page.runsAt(whole, rows);
-        int endsBytes = Page.skipsAges(whole) ? 0 : Character.BYTES * rows;
-        byte[] ages = new byte[Math.max(endsBytes, Page.agesAt(whole, rows) - agesAt)];
-        Raw.read(whole + agesAt, ages, Math.min(ages.length, Page.BYTES - agesAt));
-        return out.put(ages).position();
     }
 }

@@ -131,13 +131,8 @@ final class Page {
         return (rowsAndFlags(page) & HAS_DATES) == 0 ? BYTES : agesAt(page, rows(page));
     }
 
-    static boolean skipsAges(long page) {
+    private static boolean skipsAges(long page) {
         return (rowsAndFlags(page) & SKIPS_AGES) != 0;
-    }
-
-    /** The field of rows and flags, for a copy of the page that leaves the dates out. */
-    static char rowsWithoutDates(long page) {
-        return (char) (rowsAndFlags(page) & ~HAS_DATES);
     }
 
     /**

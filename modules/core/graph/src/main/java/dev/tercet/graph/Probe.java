@@ -55,6 +55,13 @@ final class Probe {
         marks[index] ^= 1;
     }
 
+    /** Flips the numbers whose states (see {@link Value}), from this one on, say that they are there. */
+    void flipPresent(long[] states, int from) {
+        for (int index = 0; index < numbers.size; index++) {
+            marks[index] ^= (byte) (states[from + index] >>> Ages.BITS & 1);
+        }
+    }
+
     /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that some cells of a {@link Delta} flip. */
     void search(long address, int cellBytes, int length, int from, int to) {
         if (length > SHORT_LIST) {

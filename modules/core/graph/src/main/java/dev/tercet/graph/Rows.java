@@ -39,10 +39,15 @@ final class Rows {
     private @Nullable Shard shard;
     private int size;
 
-    /** The same, or 0 while the shard's file is empty. */
+    /** The same, or 0 while the shard's file is empty, and for rows that were looked up in {@link HalfPages}. */
     private int rowsInFile;
 
     private boolean hasHalfPages;
+
+    /** What the half pages have said of a stretch of the entries. It is longer than a batch, so as to read further ahead. */
+    private record LookedUp(FileRows file, Entries entries, int from, long[] states) {}
+
+    private @Nullable LookedUp lookedUp;
 
     int size() {
         return size;
@@ -65,7 +70,7 @@ final class Rows {
         return take(group, entries, start, false);
     }
 
-    /** The same for rows in which only those entries will be looked up, for which {@link HalfPages} may do. */
+    /** The same for rows of which only {@link #markPresent(Entries)} is asked, for which {@link HalfPages} may do. */
     int takeForLookup(ShardGroup group, Entries entries, int start) {
         return take(group, entries, start, true);
     }
@@ -91,15 +96,31 @@ final class Rows {
 
     private int take(ShardGroup group, Entries entries, int start, boolean isLookup) {
         int end = takeAboveFile(group, entries, start, isLookup);
+        if (isLookup && shard().hasHalfPages()) {
+            hasHalfPages = true;
+            rowsInFile = 0;
+            lookUpInHalfPages(group.sharding, entries, start, end);
+        }
         for (int row = 0; row < rowsInFile; row++) {
-            FileRows file = fileOf(shard(), entries, starts[row], isLookup);
-            hasHalfPages |= file != shard().stored();
-            aim(row, file);
+            aim(row, shard().stored());
         }
         if (hasUncachedRow()) {
             readAhead(group, entries, start, isLookup);
         }
         return end;
+    }
+
+    private void lookUpInHalfPages(Sharding sharding, Entries entries, int start, int end) {
+        if (lookedUp == null
+                || lookedUp.file != shard().stored()
+                || lookedUp.entries != entries
+                || start <= lookedUp.from
+                || end > lookedUp.from + lookedUp.states.length) {
+            int shardEnd = entries.rowStart(start, sharding.firstKey(sharding.shardOfKey(entries.key(start)) + 1));
+            int to = Math.clamp((long) start + MAX_ENTRIES_AHEAD, end, shardEnd);
+            long[] states = FileLookup.inHalfPages(shard(), entries, start, to, probe);
+            lookedUp = new LookedUp(shard().stored(), entries, start, states);
+        }
     }
 
     /** Whether the rows can be read whole. */
@@ -154,14 +175,11 @@ final class Rows {
     /** Sorted rows often share their pages, so the reads of one batch of rows are too few to keep a disk busy. */
     private static void readAhead(ShardGroup group, Entries entries, int start, boolean isLookup) {
         for (int i = start; i < Math.min(entries.size(), start + MAX_ENTRIES_AHEAD); i++) {
-            if (!fileOf(group.shardOf(entries.key(i)), entries, i, isLookup).wantAhead(entries.key(i))) {
+            Shard holder = group.shardOf(entries.key(i));
+            if (isLookup && holder.hasHalfPages() || !holder.stored().wantAhead(entries.key(i))) {
                 return;
             }
         }
-    }
-
-    private static FileRows fileOf(Shard shard, Entries entries, int index, boolean isLookup) {
-        return isLookup ? shard.storedFrom(entries.key(index), entries.neighbour(index)) : shard.stored();
     }
 
     /** Becomes one row. */
@@ -189,6 +207,10 @@ final class Rows {
         probe.numbers.size = 0;
         probe.numbers.addAll(entries.neighbours.values, start, starts[size]);
         probe.clearMarks();
+        if (hasHalfPages) {
+            LookedUp file = Objects.requireNonNull(lookedUp);
+            probe.flipPresent(file.states, start - file.from);
+        }
         for (int row = 0; row < rowsInFile; row++) {
             stored[row].want(probe.numbers.values, from(row) - start, to(row) - start);
         }
@@ -371,7 +393,7 @@ final class Rows {
     }
 
     private void flipPresent(int row, int from, int to) {
-        if (hasFile()) {
+        if (rowsInFile > 0) {
             stored[row].flip(probe, from, to);
         }
         if (packedRows[row] != PackedRow.EMPTY) {
@@ -399,6 +421,9 @@ final class Rows {
     }
 
     private boolean hasFile() {
+        if (hasHalfPages) {
+            throw new IllegalStateException("these rows were taken only for a lookup");
+        }
         return rowsInFile > 0;
     }
 

@@ -21,7 +21,6 @@ public final class Shard implements AutoCloseable {
     private final PageCache cache;
     private FileRows stored;
     private HalfPages halves;
-    private FileRows halved;
 
     /** How many rows were lately searched for a neighbour, and how many were read whole. */
     long lookups;
@@ -48,7 +47,6 @@ public final class Shard implements AutoCloseable {
         this.cache = cache;
         stored = new FileRows(file, cache);
         halves = new HalfPages(file);
-        halved = stored.through(halves);
         active = new Delta();
         digest = layer.span.after();
     }
@@ -176,7 +174,6 @@ public final class Shard implements AutoCloseable {
         stored.forget();
         stored = new FileRows(rewritten, cache);
         halves = halves.handOver(rewritten);
-        halved = stored.through(halves);
         layer.close();
         layer = Layer.empty(rewritten);
         frozen = null;
@@ -208,14 +205,8 @@ public final class Shard implements AutoCloseable {
         return stored;
     }
 
-    /** What a search of the key's row needs of the file, for neighbours from this one up. */
-    FileRows storedFrom(long key, long neighbour) {
-        return halves.isOn() && neighbour > file().identity().sharding().number(key) ? halved : stored;
-    }
-
-    /** All of the file's rows, though perhaps only with their larger neighbours. */
-    FileRows storedLarger() {
-        return halves.isOn() ? halved : stored;
+    HalfPages halves() {
+        return halves;
     }
 
     boolean hasHalfPages() {

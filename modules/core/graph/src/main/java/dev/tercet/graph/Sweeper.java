@@ -1,12 +1,10 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Numbers;
 import dev.tercet.model.Sweep;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** Reads one cell of a {@link Sweep} in one group, and finds the edges that are due. {@link HalfPages} do for that. */
+/** Reads one cell of a {@link Sweep} in one group, and finds the edges that are due. */
 final class Sweeper {
     /** It lists the keys of at most this many pages at a time. */
     private static final int KEY_PAGES = 64;
@@ -58,11 +56,10 @@ final class Sweeper {
     long read(Visit first, Sink sink) {
         long read = 0;
         Entries keys = keysOf(first.sweep, first.sweep.cellAt(first.epoch, first.lap));
-        Arrays.fill(keys.neighbours.values, Numbers.MAX);
         LongList larger = new LongList();
         LongList laps = new LongList();
         for (int start = 0, end; start < keys.size() && sink.visits() > 0; start = end) {
-            end = rows.takeForLookup(group, keys, start);
+            end = rows.take(group, keys, start);
             for (int row = 0; row < rows.size(); row++) {
                 for (long after = sharding.number(rows.key(row)); after != Rows.END && sink.visits() > 0; ) {
                     after = rows.readPiece(row, after, group.grouping.piece(), larger);
@@ -118,7 +115,7 @@ final class Sweeper {
     }
 
     static void appendKeys(Shard shard, long first, long last, LongList keys) {
-        FileRows stored = shard.storedLarger();
+        FileRows stored = shard.stored();
         for (long next = first; next <= last; ) {
             int pages = Math.clamp(stored.pageBefore(last + 1) - stored.pageBefore(next) + 1, 2, KEY_PAGES);
             int had = keys.size;

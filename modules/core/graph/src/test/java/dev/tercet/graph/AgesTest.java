@@ -115,43 +115,6 @@ class AgesTest {
                 .isEqualTo(1_100);
     }
 
-    @Test
-    void halfPagesDoForTheSweep() {
-        long seconds = 4 * 3_600;
-        Settings settings = Settings.DEFAULT.withEpochs(1_000, 1);
-        Grouping grouping = Grouping.ofParts(new Sharding(7, 1), 1);
-        Calendar calendar = new Calendar(RetentionPolicy.first(seconds, 0), settings, grouping);
-        try (Replica replica = new Replica(grouping.sharding(), EVERYTHING, Samples.ALL_CLASSES, Samples.SMALL_CACHE)) {
-            Alone alone = new Alone(replica, grouping, calendar);
-            Shard shard = replica.shards.getFirst();
-            long first = settings.epochAt(NOW_MILLIS);
-            alone.close(first, clique(300));
-            replica.rewriteAll(first);
-            shard.lookups += 1L << 40;
-            for (int step = 1; step <= 8; step++) {
-                shard.resizeHalfPages(1 << 20);
-                alone.close(first + step, clique(300));
-            }
-            alone.close(first + 3_600, clique(100));
-            long reads = shard.cache().reads();
-
-            LongList due = new LongList();
-            Sweep sweep = calendar.sweep();
-            for (long epoch = first + seconds + 9, left = sweep.period(); left > 0; epoch++, left--) {
-                if (epoch % sweep.stride() == 0) {
-                    replica.group(grouping, 0)
-                            .dueLists
-                            .forEachDue(calendar, epoch - 1, epoch, (_, larger) -> due.add(larger));
-                }
-            }
-
-            assertThat(due.size).isEqualTo(clique(300).size() - clique(100).size());
-            assertThat(shard.cache().reads() - reads)
-                    .as("only the list of hubs is read")
-                    .isLessThanOrEqualTo(1);
-        }
-    }
-
     private static Edges clique(int people) {
         Edges edges = new Edges(0);
         for (int one = 0; one < people; one++) {

@@ -10,7 +10,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
-/** Times the rewriting of a settled shard's file, and reading its rows and ages, on one thread. See journal/layers.md. */
+/** Times the rewriting of a settled shard's file, and reading its rows and ages, on one thread. With any argument, it has half pages. See journal/layers.md. */
 final class FileCost {
     private static final int ROWS = 100_000;
     private static final int NOW = Dates.of(1_800_000_000_000L);
@@ -43,6 +43,7 @@ final class FileCost {
         PageReader reader =
                 batch -> batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(pages.get(read.page()))));
         ShardFile file = ShardFile.open(reader, 0, (long) pages.size() * Page.BYTES, sharding, 0);
+        boolean halves = arguments.length > 0;
         try (PageCache cache = new PageCache(reader, 1L << 28);
                 Shard shard = new Shard(file, cache)) {
             ShardGroup group = new ShardGroup(
@@ -54,8 +55,10 @@ final class FileCost {
             shard.freeze(2);
             shard.install(shard.pack(NOW).get());
             shard.freeze(3);
+            shard.lookups = halves ? 1L << 60 : 0;
             for (int turn = 0; turn < 6; turn++) {
                 long[] hash = {0};
+                shard.resizeHalfPages(halves ? 1L << 32 : 0);
                 double rewriting = nanos(() -> MemoryDisk.complete(shard.rewrite(
                         reader, page -> hash[0] += ByteBuffer.wrap(page).getInt(), kept)));
                 double looking = LongStream.range(0, 60)
@@ -66,7 +69,11 @@ final class FileCost {
                 double reading = nanos(() -> read[0] = readRows(group, asked));
                 System.out.printf(
                         "%.2f bytes an entry, rewriting %.1f ns an entry, reading %.2f, a lookup %.0f ns, the file's hash %x%n",
-                        (double) pages.size() * Page.BYTES / entries, rewriting / entries, reading / read[0], looking / asked.size(), hash[0]);
+                        (double) pages.size() * Page.BYTES / entries,
+                        rewriting / entries,
+                        reading / read[0],
+                        looking / asked.size(),
+                        hash[0]);
             }
         }
     }

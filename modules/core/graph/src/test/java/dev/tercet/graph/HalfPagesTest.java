@@ -3,13 +3,15 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.Dates;
+import dev.tercet.model.Numbers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,25 +77,44 @@ class HalfPagesTest {
         assertThat(shard.resizeHalfPages(fileBytes)).isZero();
     }
 
-    /** Otherwise such a page would be halved again for each of its rows, at every sweep. */
-    @Test
-    void pagesThatCannotShrinkAreCopiedOnlyOnce() {
-        Map<Long, long[]> leaves = new TreeMap<>();
-        LongStream.range(2, 20_000).forEach(leaf -> leaves.put(leaf, new long[] {1}));
-        Entries all = Samples.entries(leaves);
-        try (Shard ofLeaves = new Shard(writeFile(all), cache)) {
-            ofLeaves.lookups = 1L << 40;
-            ofLeaves.resizeHalfPages(16 << 20);
-            Sweeper.appendKeys(ofLeaves, 0, Sharding.KEY_MASK, new LongList());
-            long reads = cache.reads();
+    /** Rows whose numbers lie close together, all rows with the same few, leaves, and numbers of every length. */
+    @Property(tries = 60, seed = "1")
+    void copiesOfAnyRowsGiveTheStatesOfTheirPages(@ForAll long seed) {
+        Random dice = new Random(seed);
+        Map<Long, long[]> shaped = new TreeMap<>();
+        long spread = 2L << dice.nextInt(49);
+        int longest = 2 << dice.nextInt(12);
+        boolean shareNumbers = dice.nextBoolean();
+        for (int row = 0; row < Math.min(1_500, 20_000 / longest); row++) {
+            long base = shareNumbers ? 47_000_000_000L : dice.nextLong(1L << 1 + dice.nextInt(48));
+            shaped.put(
+                    1 + dice.nextLong(1L << 1 + dice.nextInt(40)),
+                    dice.longs(1 + dice.nextInt(longest), 0, spread)
+                            .map(step -> dice.nextInt(50) > 0 ? base + step : dice.nextLong(Numbers.MAX))
+                            .map(number -> Math.clamp(number, 1, Numbers.MAX - 1))
+                            .sorted()
+                            .distinct()
+                            .toArray());
+        }
+        Entries all = Samples.entries(shaped);
+        Entries asked = new Entries();
+        for (int i = 0; i < all.size(); i++) {
+            asked.add(all.key(i), all.neighbour(i));
+            asked.add(all.key(i), all.neighbour(i) + 1);
+            asked.add(all.key(i), all.neighbour(Math.min(all.size() - 1, i + dice.nextInt(100))));
+            asked.add(Math.max(0, all.key(i) - 1), all.neighbour(i));
+        }
+        asked.sort();
+        try (PageCache pages = new PageCache(disk, 16 * Page.BYTES);
+                Shard halved = new Shard(writeFile(all), pages)) {
+            ShardGroup alone = new ShardGroup(group.grouping, 0, group.duty, List.of(halved));
+            long[] inWholePages = new Rows().states(alone, asked, false);
+            halved.lookups = 1L << 40;
+            halved.resizeHalfPages(64 << 20);
+            new Rows().states(alone, asked, false);
 
-            for (int i = 0; i < all.size(); i++) {
-                LongList row = new LongList();
-                ofLeaves.storedLarger().row(all.key(i)).appendTo(row, new RunReader());
-                assertThat(Arrays.copyOf(row.values, row.size)).containsExactly(1);
-            }
-
-            assertThat(cache.reads()).isEqualTo(reads);
+            assertThat(Arrays.mismatch(new Rows().states(alone, asked, false), inWholePages))
+                    .isNegative();
         }
     }
 
@@ -139,13 +160,10 @@ class HalfPagesTest {
                         .toArray()));
         Entries asked = Samples.entries(wanted);
         Rows batch = new Rows();
-        long[] states = new long[asked.size()];
+        long[] states = batch.states(group, asked, false);
         int wrong = 0;
         for (int start = 0, end; start < asked.size(); start = end) {
             end = batch.takeForLookup(group, asked, start);
-            for (int row = 0; row < batch.size(); row++) {
-                batch.readStates(row, asked.neighbours.values, batch.from(row), batch.to(row), false, states);
-            }
             batch.markPresent(asked);
             for (int i = start; i < end; i++) {
                 long[] row = rows.get(Samples.ONE_SHARD.number(asked.key(i)));
