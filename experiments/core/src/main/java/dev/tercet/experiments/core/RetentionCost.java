@@ -2,6 +2,7 @@ package dev.tercet.experiments.core;
 
 import dev.tercet.graph.Valuation;
 import dev.tercet.graph.Arrivals;
+import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.graph.Agenda;
 import dev.tercet.graph.Calendar;
@@ -78,7 +79,7 @@ public final class RetentionCost implements Forgetting.Team {
         for (int epoch = 1; epoch <= 6 * MINUTE; epoch++) {
             Edges records = records(epoch, random);
             long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-            Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, List.of());
+            Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, List.of(), Build.FORMAT);
             edges += forgetting.depart().edges();
             Pass.Outcome arrivals = forgetting.arrive(Arrivals.of(Dates.of(calendar.stampOf(epoch)), 1, _ -> records));
             forgetting.finish(arrivals.changes());
@@ -153,9 +154,9 @@ public final class RetentionCost implements Forgetting.Team {
     }
 
     @Override
-    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Pass.Share> share) {
         Pass pass = group.begin(half, valuation);
-        List<Message> messages = pass.deduplicate(edges.apply(group));
+        List<Message> messages = pass.deduplicate(share.apply(group));
         while (!messages.isEmpty()) {
             messages = pass.exchange(messages);
         }

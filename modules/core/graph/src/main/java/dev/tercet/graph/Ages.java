@@ -55,8 +55,8 @@ final class Ages {
     }
 
     /**
-     * Gives the age of this epoch to the edges that it has, among those of its own records and the forwarded ones. On a
-     * settled graph that is most of an epoch's work, so it is split as a pass is into {@link Strand}s.
+     * Gives the age of this epoch to the edges that it has, among those of its own records and the forwarded ones. From
+     * format 11 on, the {@link Pass} does that itself.
      */
     Renewal renew(Edges records, List<byte[]> forwarded) {
         Entries received = Parcel.decode(forwarded).entries;
@@ -87,17 +87,15 @@ final class Ages {
     /** Returns the edges that are not there, except those of hubs. */
     private Edges renew(Entries seen, ChangeList log) {
         seen.sort();
-        long[] before = new Rows().states(group, seen, false);
-        byte[] after = new byte[seen.size()];
-        Edges absent = new Edges(0);
-        for (int i = 0; i < seen.size(); i++) {
-            if (Value.isPresent(before[i])) {
-                after[i] = (byte) calendar.ageOf(seen.key(i), seen.neighbour(i), half.epoch());
-            } else if (!hubs.contains(sharding.number(seen.key(i)))) {
-                absent.add(sharding.number(seen.key(i)), seen.neighbour(i));
+        Renewals renewals = new Renewals(group, new Valuation(calendar, half.epoch()));
+        Entries lacking = renewals.sift(seen, new Rows());
+        renewals.addTo(log);
+        Edges absent = new Edges(lacking.size());
+        for (int i = 0; i < lacking.size(); i++) {
+            if (!hubs.contains(sharding.number(lacking.key(i)))) {
+                absent.add(sharding.number(lacking.key(i)), lacking.neighbour(i));
             }
         }
-        log.addAges(seen, before, after);
         return absent;
     }
 

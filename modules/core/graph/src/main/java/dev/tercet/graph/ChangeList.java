@@ -42,13 +42,14 @@ final class ChangeList {
         return add(Changes.Cause.AGES, changed, new long[0], ages);
     }
 
-    /** Begins with the lists of some strands, in the order that one list would have. */
+    /** Begins with the lists of some strands, in the order that one list would have: first ages, and then edges. */
     ChangeList join(List<ChangeList> strands) {
         for (ChangeList strand : strands) {
             log.addAll(strand.log);
             latest.putAll(strand.latest);
         }
-        log.sort(Comparator.comparingLong(changes -> changes.edited().key(0)));
+        log.sort(Comparator.comparing((Changes changes) -> !changes.isOfAges())
+                .thenComparingLong(changes -> changes.edited().key(0)));
         return this;
     }
 

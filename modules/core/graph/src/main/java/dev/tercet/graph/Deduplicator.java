@@ -1,5 +1,7 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Edges;
+
 /** Finds the records that change the graph, and tells each such edge's other end. */
 final class Deduplicator {
     private final ShardGroup group;
@@ -8,29 +10,66 @@ final class Deduplicator {
     private final Rows rows;
     private final Outbox outbox;
     private final Shipper shipper;
+    private final Renewals renewals;
+    private final Pass.Route route;
     private Entries asked = new Entries();
 
-    Deduplicator(ShardGroup group, HalfEpoch half, Hubs hubs, Rows rows, Outbox outbox, Shipper shipper) {
-        this.group = group;
-        this.half = half;
-        this.hubs = hubs;
+    Deduplicator(Strand strand, Pass.Route route, Rows rows) {
+        this.group = strand.group;
+        this.half = strand.half;
+        this.hubs = strand.hubs;
+        this.outbox = strand.outbox;
+        this.shipper = strand.shipper;
+        this.renewals = strand.renewals;
+        this.route = route;
         this.rows = rows;
-        this.outbox = outbox;
-        this.shipper = shipper;
+    }
+
+    /** An edge is looked up in the row of its smaller end, unless that is a hub. */
+    void take(long key, long subscriber, long neighbour) {
+        if (route != Pass.Route.RENEWING || group.duty.holds(subscriber, neighbour)) {
+            asked.add(key, neighbour);
+        }
     }
 
     /**
-     * An edge is looked up in the row of its smaller end, unless that is a hub. Then it is looked up in the larger end's
-     * row, to whose group it is forwarded; or, if that end is a hub too, in this group's slice of it.
+     * Such an edge is looked up at the group of its larger end, which has both its entries. But if that end is a hub too,
+     * each end's group has one, and this group's will do.
      */
-    void take(long smallerKey, long smaller, long larger) {
-        if (!hubs.contains(smaller)) {
-            asked.add(smallerKey, larger);
-        } else if (hubs.contains(larger)) {
-            asked.add(group.sharding.key(larger), smaller);
-        } else {
-            outbox.add(group.sharding.key(larger), smaller, Message.ENTRY);
+    void takeOfHub(long hubKey, long hub, long larger) {
+        long largerKey = group.sharding.key(larger);
+        boolean isPair = hubs.contains(larger);
+        if (isPair && route == Pass.Route.HELD) {
+            asked.add(hubKey, larger);
+        } else if (isPair || route == Pass.Route.HELD) {
+            take(largerKey, larger, hub);
+        } else if (route == Pass.Route.FORWARDED_FIRST) {
+            outbox.add(largerKey, hub, Message.ENTRY);
+        } else if (route == Pass.Route.FORWARDED_BESIDE) {
+            outbox.add(largerKey, hub, Message.RECORD);
+            outbox.needRound();
         }
+        if (route == Pass.Route.RENEWING && group.duty.holds(hub, larger)) {
+            // The age is in the hub's slice.
+            outbox.add(group.grouping.groupOfKey(largerKey), hubKey, larger, Message.RECORD);
+            outbox.needRound();
+        }
+    }
+
+    /** Returns the new edges among the records that came with the offers, but for those between hubs. */
+    Edges lookUp(Entries forwarded) {
+        forwarded.sort();
+        Entries absent =
+                route == Pass.Route.RENEWING ? renewals.sift(forwarded, rows) : rows.select(group, forwarded, false);
+        Edges found = new Edges(absent.size());
+        for (int i = 0; i < absent.size(); i++) {
+            long own = group.sharding.number(absent.key(i));
+            long larger = Math.max(own, absent.neighbour(i));
+            if (!hubs.contains(larger) && group.duty.holds(own, absent.neighbour(i))) {
+                found.add(Math.min(own, absent.neighbour(i)), larger);
+            }
+        }
+        return found;
     }
 
     void expect(int records) {
@@ -44,6 +83,21 @@ final class Deduplicator {
     /** Returns one entry for each edge that changes, sorted. */
     Entries run() {
         asked.sort();
+        Entries found = route == Pass.Route.RENEWING ? renewAndOffer() : findAndOffer();
+        asked = new Entries();
+        return found;
+    }
+
+    private Entries renewAndOffer() {
+        Entries found = renewals.sift(asked, rows);
+        for (int offered = 0; offered < found.size(); ) {
+            offered = rows.take(group, found, offered);
+            shipper.offer(found);
+        }
+        return found;
+    }
+
+    private Entries findAndOffer() {
         Entries found = new Entries(asked.size());
         for (int start = 0, end, offered = 0; start < asked.size(); start = end) {
             end = rows.takeForLookup(group, asked, start);
@@ -60,7 +114,6 @@ final class Deduplicator {
                 shipper.offer(found);
             }
         }
-        asked = new Entries();
         return found;
     }
 

@@ -8,6 +8,9 @@ final class Delivery {
 
     final boolean needsRound;
 
+    /** The most that any sender has said. */
+    Pass.Backlog backlog = Pass.Backlog.NONE;
+
     /** A missing, repeated or stale message would miscount, so each one must be exactly the one that is due. */
     Delivery(ShardGroup group, HalfEpoch half, int round, List<Message> received, Strands strands, Parcel moves) {
         if (received.size() != group.grouping.groups()) {
@@ -44,6 +47,12 @@ final class Delivery {
             } else if (kind == Message.MOVE) {
                 boolean hasValue = item + 1 < message.items && message.kind(item + 1) == Message.VALUE;
                 moves.add(key, message.farEnd(item), hasValue ? message.farEnd(item + 1) : Value.NONE);
+            } else if (kind == Message.DUE) {
+                backlog = message.farEnd(item) > 0 || backlog == Pass.Backlog.MORE
+                        ? Pass.Backlog.MORE
+                        : Pass.Backlog.TAKEN;
+            } else if (kind == Message.RECORD) {
+                strands.of(key).inbox.records.add(key, message.farEnd(item));
             } else if (kind != Message.VALUE) {
                 strands.of(key).inbox.add(message, key, message.farEnd(item), kind);
             }

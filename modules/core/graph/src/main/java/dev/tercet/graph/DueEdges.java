@@ -32,9 +32,14 @@ final class DueEdges {
         filling.get(receiver).add(key, larger, cause);
     }
 
+    /** Until the first round. */
+    boolean isEmpty() {
+        return filling.stream().allMatch(parcel -> parcel.entries.size() == 0);
+    }
+
     /** One message for each group. The first ones say how many rounds this group needs. */
     List<byte[]> nextRound() {
-        boolean isFirst = filling.stream().anyMatch(parcel -> parcel.entries.size() > 0);
+        boolean isFirst = !isEmpty();
         int rounds = isFirst ? 1 + full.stream().mapToInt(Deque::size).max().orElseThrow() : 0;
         return IntStream.range(0, filling.size())
                 .mapToObj(receiver -> isFirst || full.get(receiver).isEmpty()

@@ -32,7 +32,7 @@ public final class Forgetting {
         List<byte[]> swap(List<byte[]> messages);
 
         /** Runs a whole pass, without applying its changes. */
-        Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges);
+        Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Pass.Share> share);
 
         void apply(List<Changes> changes);
     }
@@ -41,19 +41,27 @@ public final class Forgetting {
         void send(long smaller, long larger, long value);
     }
 
+    /** Before this format, due edges and the records of hubs had rounds of their own before each pass. */
+    private static final int FEW_ROUNDS_FORMAT = 11;
+
     private static final int EXPIRED = 0;
     private static final int ERASED = 1;
 
     private final Team team;
     private final Calendar calendar;
     private final long epoch;
+    private final boolean hasFewRounds;
     private final Agenda before;
     private final Erasures erasures;
     private Agenda agenda;
     private boolean sweptInVain;
 
-    /** @param begun the erasures that the lanes have in this epoch */
-    public Forgetting(Team team, Calendar calendar, Agenda before, long epoch, List<Erasure> begun) {
+    /**
+     * @param begun the erasures that the lanes have in this epoch
+     * @param format of the epoch's rules
+     */
+    public Forgetting(Team team, Calendar calendar, Agenda before, long epoch, List<Erasure> begun, int format) {
+        this.hasFewRounds = format >= FEW_ROUNDS_FORMAT;
         this.team = team;
         this.calendar = calendar;
         this.epoch = epoch;
@@ -67,19 +75,48 @@ public final class Forgetting {
         if (!sweeps && !erasures.hasStep()) {
             return Credits.NONE;
         }
-        DueEdges found = team.compute(group -> findDue(group, sweeps));
-        Parcel first = receive(found);
-        if (first.rounds() == 0 && !erasures.hasStep()) {
-            sweptInVain = true;
-            return Credits.NONE;
-        }
-        HalfEpoch half = HalfEpoch.departuresOf(epoch);
-        Pass.Outcome outcome = inPasses(first.rounds(), pass -> {
-            Parcel due = pass == 0 ? first : receive(found);
-            return team.pass(half, new Valuation(calendar, epoch), group -> decide(group, due));
-        });
+        Pass.Outcome outcome = hasFewRounds && !erasures.hasStep() ? expireWhereFound() : departAtSmallerEnds(sweeps);
         team.apply(outcome.changes());
         return outcome.credits();
+    }
+
+    /** The first pass takes as many as it may where they were found, which is usually all. */
+    private Pass.Outcome expireWhereFound() {
+        DueEdges rest = new DueEdges(calendar.grouping());
+        Pass.Outcome first = team.pass(HalfEpoch.departuresOf(epoch), new Valuation(calendar, epoch), group -> {
+            Edges taken = new Edges(0);
+            group.dueLists.forEachDue(calendar, epoch - 1, epoch, (key, larger) -> {
+                if (taken.size() < group.grouping.passRecords()) {
+                    taken.add(group.sharding.number(key), larger);
+                } else {
+                    rest.add(key, larger, EXPIRED);
+                }
+            });
+            Pass.Backlog backlog = taken.size() == 0 ? Pass.Backlog.NONE : Pass.Backlog.TAKEN;
+            return new Pass.Share(taken, Pass.Route.HELD, rest.isEmpty() ? backlog : Pass.Backlog.MORE);
+        });
+        sweptInVain = first.backlog() == Pass.Backlog.NONE;
+        if (first.backlog() != Pass.Backlog.MORE) {
+            return first;
+        }
+        Parcel next = receive(rest);
+        return inPasses(1 + next.rounds(), pass -> pass == 0 ? first : depart(pass == 1 ? next : receive(rest)));
+    }
+
+    private Pass.Outcome departAtSmallerEnds(boolean sweeps) {
+        DueEdges found = team.compute(group -> findDue(group, sweeps));
+        Parcel first = receive(found);
+        sweptInVain = first.rounds() == 0 && !erasures.hasStep();
+        return sweptInVain
+                ? new Pass.Outcome(Credits.NONE, List.of())
+                : inPasses(first.rounds(), pass -> depart(pass == 0 ? first : receive(found)));
+    }
+
+    private Pass.Outcome depart(Parcel due) {
+        return team.pass(
+                HalfEpoch.departuresOf(epoch),
+                new Valuation(calendar, epoch),
+                group -> new Pass.Share(decide(group, due), Pass.Route.FORWARDED_FIRST));
     }
 
     private boolean hasStepOfSweep() {
@@ -176,12 +213,16 @@ public final class Forgetting {
     }
 
     /** Returns what gives the records for a pass of arrivals. */
-    private Function<ShardGroup, Edges> admit(Function<ShardGroup, Edges> records) {
+    private Function<ShardGroup, Pass.Share> admit(Function<ShardGroup, Edges> records) {
         Function<ShardGroup, Edges> sifted = group -> erasures.admit(group, records.apply(group));
         if (!calendar.isOn()) {
-            return sifted;
+            Pass.Route route = hasFewRounds ? Pass.Route.FORWARDED_BESIDE : Pass.Route.FORWARDED_FIRST;
+            return group -> new Pass.Share(sifted.apply(group), route);
         }
         agenda = agenda.activeAt(epoch);
+        if (hasFewRounds) {
+            return group -> new Pass.Share(sifted.apply(group), Pass.Route.RENEWING);
+        }
         record Begun(Ages ages, Edges records, List<byte[]> forwarded) {}
         Begun begun = team.compute(group -> {
             Ages ages = new Ages(group, calendar, HalfEpoch.arrivalsOf(epoch));
@@ -191,7 +232,7 @@ public final class Forgetting {
         List<byte[]> forwarded = begun.ages.hasHubs() ? team.swap(begun.forwarded) : List.of();
         Ages.Renewal renewal = team.compute(_ -> begun.ages.renew(begun.records, forwarded));
         team.apply(renewal.changes());
-        return _ -> renewal.uncertain();
+        return _ -> new Pass.Share(renewal.uncertain(), Pass.Route.FORWARDED_FIRST);
     }
 
     /** Applies the changes of the arrivals. */

@@ -128,7 +128,7 @@ final class Hubs {
     }
 
     /** Sends away the entries that will belong to other groups, as they stand after the half-epoch. */
-    void turn(Entries turns, Entries changing, Valuation valuation, Outbox outbox) {
+    void turn(Entries turns, Entries changing, Valuation valuation, Renewals renewals, Outbox outbox) {
         for (int turn = 0; turn < turns.size(); turn++) {
             long key = turns.key(turn);
             long subscriber = turns.neighbour(turn);
@@ -147,6 +147,7 @@ final class Hubs {
             }
             // A change that is still in the row is an arrival.
             long[] values = valuation.ofMoving(group, rows, moving, changes);
+            renewals.update(moving, values);
             for (int i = 0; i < moving.size(); i++) {
                 int holder = group.grouping.groupOf(wasHub ? subscriber : moving.neighbour(i));
                 movedOut.add(key, moving.neighbour(i), values[i]);

@@ -13,6 +13,9 @@ final class Inbox {
     final Entries entries = new Entries();
     final Entries turns = new Entries();
 
+    /** Forwarded to be looked up. These are not sorted with the rest. */
+    final Entries records = new Entries();
+
     private final byte[][] messages;
     private final Wire.Reader[] readers;
     /** By offer: its sender in the upper half, and where its row starts in the lower. */

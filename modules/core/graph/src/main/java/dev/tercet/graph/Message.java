@@ -32,6 +32,12 @@ public final class Message {
     /** It follows a {@link #MOVE} whose entry has a {@link Value}, and has that in the place of the far end. */
     static final int VALUE = Integer.MIN_VALUE;
 
+    /** A record whose smaller end is a hub, for the receiver to look up. */
+    static final int RECORD = VALUE + 1;
+
+    /** The sender has edges that are due. The far end is 1 if it has more than this pass takes, and otherwise 0. */
+    static final int DUE = VALUE + 2;
+
     static final int NUMBER_BYTES = 7;
     static final int ITEM_BYTES = 2 * NUMBER_BYTES + Integer.BYTES;
 

@@ -62,6 +62,10 @@ final class Outbox {
 
     void announce(long nearKey, long farEnd, int kind) {
         needsRound = true;
+        tellAll(nearKey, farEnd, kind);
+    }
+
+    void tellAll(long nearKey, long farEnd, int kind) {
         for (int receiver = 0; receiver < items.length; receiver++) {
             add(receiver, nearKey, farEnd, kind);
         }

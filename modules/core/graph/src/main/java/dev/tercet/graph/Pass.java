@@ -19,7 +19,7 @@ import java.util.List;
  * </pre>
  *
  * Each message says whether another round is needed, so all groups stop together, often after the first. Rows that do
- * not fit in a round take further ones. While there are {@link Hubs}, a round before all these forwards their records.
+ * not fit in a round take further ones. The records of {@link Hubs} are looked up at other groups, by a {@link Route}.
  *
  * <p>A large pass is split into {@link Strand}s, which may run on several threads.
  *
@@ -30,8 +30,45 @@ public final class Pass {
     /**
      * @param credits all negative or zero for departures
      * @param changes to be logged and applied in this order
+     * @param backlog the most that any group's share had
      */
-    public record Outcome(Credits credits, List<Changes> changes) {}
+    public record Outcome(Credits credits, List<Changes> changes, Backlog backlog) {
+        public Outcome(Credits credits, List<Changes> changes) {
+            this(credits, changes, Backlog.NONE);
+        }
+    }
+
+    /** How the records whose smaller end is a hub reach the group that holds their edges. All groups take the same. */
+    public enum Route {
+        /** In a round before the offers. The group of the smaller end has them, as in the next two. */
+        FORWARDED_FIRST,
+        /**
+         * Beside the offers, for arrivals. No offered row needs them, since an edge sees only the changes above its
+         * other end, and such a hub is below. Their own rows wait for the next round in any case.
+         */
+        FORWARDED_BESIDE,
+        /** The same, and the edges that are there already get this epoch's age. */
+        RENEWING,
+        /** They are there already ({@link HubList#holder}), since the sweep has found them there. */
+        HELD
+    }
+
+    /** The edges that the sweep has found due. The pass tells all groups of it, which spares them a round. */
+    public enum Backlog {
+        NONE,
+        TAKEN,
+        MORE
+    }
+
+    /**
+     * One group's records, in any order. Repeats, departures of absent edges and classes that the duty does not count are
+     * ignored.
+     */
+    public record Share(Edges records, Route route, Backlog backlog) {
+        Share(Edges records, Route route) {
+            this(records, route, Backlog.NONE);
+        }
+    }
 
     /** What the pass waits for. While a step runs it is OVER, and so it stays if the step fails. */
     private enum Due {
@@ -43,6 +80,9 @@ public final class Pass {
         OVER
     }
 
+    /** A record's age costs as much again as its lookup, with its share of the new edges. */
+    private static final long RENEWING_COST = 2;
+
     private final ShardGroup group;
     private final HalfEpoch half;
     private final Valuation valuation;
@@ -51,6 +91,7 @@ public final class Pass {
     private final Strands strands;
 
     private Due due = Due.RECORDS;
+    private Backlog backlog = Backlog.NONE;
     private int round;
     private int looks;
     private int earliestDate = Dates.NONE;
@@ -63,27 +104,25 @@ public final class Pass {
         strands = new Strands(group);
     }
 
-    /**
-     * @param records this group's share ({@link Grouping#deal}), in any order. Repeats, departures of absent edges and
-     *     classes that the duty does not count are ignored.
-     */
+    /** @param records this group's share ({@link Grouping#deal}) */
     public List<Message> deduplicate(Edges records) {
+        return deduplicate(new Share(records, Route.FORWARDED_FIRST));
+    }
+
+    public List<Message> deduplicate(Share share) {
         start(due == Due.RECORDS);
-        boolean allChange = half.departures() || valuation.hasAges();
-        strands.begin(
-                half,
-                hubs,
-                allChange
-                        ? group.grouping.strandsForChanges(records.size())
-                        : group.grouping.strandsFor(records.size()));
+        strands.begin(half, hubs, valuation, share.route, strandsFor(share));
         strands.all()
                 .forEach(strand -> strand.clues.begin(
                         half.epoch(),
                         valuation.usualDate(),
                         earliestDate,
                         looks / strands.all().size()));
-        deal(records);
-        return hubs.isEmpty() ? offer() : send(Due.FORWARDED);
+        deal(share);
+        if (share.backlog != Backlog.NONE) {
+            strands.all().getFirst().outbox.tellAll(0, share.backlog == Backlog.MORE ? 1 : 0, Message.DUE);
+        }
+        return hubs.isEmpty() || share.route != Route.FORWARDED_FIRST ? offer() : send(Due.FORWARDED);
     }
 
     /** Returns the next round's messages, or an empty list if it is time to {@link #finish}, as it then is for all groups. */
@@ -93,7 +132,10 @@ public final class Pass {
         if (step == Due.FORWARDED) {
             return offer();
         }
-
+        if (step == Due.OFFERS) {
+            backlog = delivery.backlog;
+            lookUpForwarded();
+        }
         Entries pairs = hubs.shorterFirst(delivery.hubPairs);
         for (int pair = 0; pair < pairs.size(); pair++) {
             strands.of(pairs.key(pair)).shipper.oweSlice(pairs.key(pair), pairs.neighbour(pair));
@@ -111,14 +153,14 @@ public final class Pass {
             strands.run(strand -> strand.ship(shipping));
         }
         for (Strand strand : strands.all()) {
-            hubs.turn(strand.inbox.turns, strand.changing, valuation, strand.outbox);
+            hubs.turn(strand.inbox.turns, strand.changing, valuation, strand.renewals, strand.outbox);
         }
         return send(Due.ROWS);
     }
 
     public Outcome finish() {
         start(due == Due.FINISH);
-        strands.run(strand -> strand.finish(valuation));
+        strands.run(Strand::finish);
         if (half.departures()) {
             hubs.noteDepartures(key -> strands.of(key).changing);
         }
@@ -129,7 +171,8 @@ public final class Pass {
                 .add(Changes.Cause.MOVE_IN, hubs.movedIn.entries, hubs.movedIn.sort())
                 .add(Changes.Cause.MOVE_OUT, hubs.lost)
                 .add(Changes.Cause.MOVE_IN, hubs.gained);
-        return new Outcome(Credits.join(strands.map(strand -> strand.sums.toCredits(half.sign()))), log.toList());
+        return new Outcome(
+                Credits.join(strands.map(strand -> strand.sums.toCredits(half.sign()))), log.toList(), backlog);
     }
 
     /** Lets it look for {@link Clue}s at so many edges. Call it before the first step. */
@@ -161,21 +204,57 @@ public final class Pass {
                 .toList();
     }
 
+    /** Under retention, the repeats of a pass that does not renew them have been taken out before. */
+    private int strandsFor(Share share) {
+        int records = share.records.size();
+        if (share.route == Route.RENEWING) {
+            return group.grouping.strandsFor(RENEWING_COST * records);
+        }
+        return half.departures() || valuation.hasAges()
+                ? group.grouping.strandsForChanges(records)
+                : group.grouping.strandsFor(records);
+    }
+
     /** Each record goes to the strand in whose rows the {@link Deduplicator} looks it up. */
-    private void deal(Edges records) {
+    private void deal(Share share) {
+        Edges records = share.records;
         int count = strands.all().size();
         strands.all().forEach(strand -> strand.deduplicator.expect(records.size() / count * 9 / 8));
         for (int i = 0; i < records.size(); i++) {
             long smaller = records.first(i);
             long larger = records.second(i);
             long key = group.sharding.key(smaller);
-            if (smaller < 1 || smaller >= larger || larger > Numbers.MAX || !group.owns(key)) {
+            boolean isOfHub = hubs.contains(smaller);
+            boolean isHeld = isOfHub && share.route == Route.HELD;
+            if (smaller < 1
+                    || smaller >= larger
+                    || larger > Numbers.MAX
+                    || !group.owns(isHeld ? group.sharding.key(larger) : key)) {
                 throw new IllegalArgumentException(
                         "a record must be two valid numbers, first the smaller, of this group");
             }
-            strands.of(hubs.contains(smaller) ? group.sharding.key(larger) : key)
-                    .deduplicator
-                    .take(key, smaller, larger);
+            if (isOfHub) {
+                Strand strand = strands.of(isHeld && hubs.contains(larger) ? key : group.sharding.key(larger));
+                strand.deduplicator.takeOfHub(key, smaller, larger);
+            } else {
+                strands.of(key).deduplicator.take(key, smaller, larger);
+            }
+        }
+    }
+
+    /** Both entries of each new edge must be known before anything is intersected, and they may lie in two strands. */
+    private void lookUpForwarded() {
+        if (strands.all().stream().allMatch(strand -> strand.inbox.records.size() == 0)) {
+            return;
+        }
+        strands.run(strand -> strand.forwarded = strand.deduplicator.lookUp(strand.inbox.records));
+        for (Edges edges : strands.map(strand -> strand.forwarded)) {
+            for (int i = 0; i < edges.size(); i++) {
+                long hubKey = group.sharding.key(edges.first(i));
+                long otherKey = group.sharding.key(edges.second(i));
+                strands.of(hubKey).inbox.entries.add(hubKey, edges.second(i));
+                strands.of(otherKey).toHubs.add(otherKey, edges.first(i));
+            }
         }
     }
 

@@ -87,6 +87,25 @@ final class Shipper {
         }
     }
 
+    /**
+     * For edges to hubs that were found only after the offers.
+     *
+     * @param found sorted, under the keys of the other ends
+     * @param changing has them too
+     */
+    void oweToHubs(Entries found, Entries changing) {
+        for (int start = 0, end, changesFrom = 0; start < found.size(); start = end) {
+            end = rows.take(group, found, start);
+            rows.fetch();
+            for (int row = 0; row < rows.size(); row++) {
+                changesFrom = changing.rowStart(changesFrom, rows.key(row));
+                hubs.note(
+                        sharding.number(rows.key(row)), rows.degree(row) + changing.rowEnd(changesFrom) - changesFrom);
+            }
+        }
+        owed.addAll(found, 0, found.size());
+    }
+
     /** For an edge between hubs. All of them come in the round of the offers. */
     void oweSlice(long key, long otherHub) {
         owedSlices.add(key, otherHub);

@@ -1,11 +1,17 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Edges;
+
 /**
  * One thread's share of a {@link Pass}: the rows in a range of the group's shards. Every step of a pass reads only the
  * row under an entry's key, so strands need nothing from each other. What they send goes into the same messages.
  */
 final class Strand {
+    final ShardGroup group;
+    final HalfEpoch half;
+    final Hubs hubs;
     final Outbox outbox;
+    final Renewals renewals;
     final Shipper shipper;
     final Deduplicator deduplicator;
     final CreditSums sums;
@@ -16,19 +22,25 @@ final class Strand {
     /** Those that it has found; after the offers, all of its entries that change. Sorted. */
     Entries changing = new Entries();
 
-    private final ShardGroup group;
-    private final HalfEpoch half;
-    private final Hubs hubs;
+    /** The new edges among the records that were forwarded to it. */
+    Edges forwarded = new Edges(0);
+
+    /** All strands' such edges whose larger ends have their rows here. */
+    final Entries toHubs = new Entries();
+
+    private final Valuation valuation;
     private final Rows rows = new Rows();
 
     /** @param strands how many share the pass's limits */
-    Strand(ShardGroup group, HalfEpoch half, Hubs hubs, int strands) {
+    Strand(ShardGroup group, HalfEpoch half, Hubs hubs, Valuation valuation, Pass.Route route, int strands) {
         this.group = group;
         this.half = half;
         this.hubs = hubs;
+        this.valuation = valuation;
+        renewals = new Renewals(group, valuation);
         outbox = new Outbox(group, strands);
         shipper = new Shipper(group, half, hubs, rows, outbox);
-        deduplicator = new Deduplicator(group, half, hubs, rows, outbox, shipper);
+        deduplicator = new Deduplicator(this, route, rows);
         sums = new CreditSums(group.sharding.multiplier(), group.grouping.looseCredits() / strands);
         log = new ChangeList(group, half);
     }
@@ -43,6 +55,9 @@ final class Strand {
         inbox.sort();
         if (hasOffers) {
             changing = Entries.merge(changing, Entries.merge(inbox.offers, Entries.merge(inbox.asks, inbox.entries)));
+            toHubs.sort();
+            changing = Entries.merge(changing, toHubs);
+            shipper.oweToHubs(toHubs, changing);
             sums.expect(changing.size());
         }
         new Intersector(group, half, hubs, rows, changing, sums, clues).run(inbox);
@@ -57,7 +72,8 @@ final class Strand {
         shipper.shipOwed(changing);
     }
 
-    void finish(Valuation valuation) {
+    void finish() {
+        renewals.addTo(log);
         group.duty.creditEdges(changing, group.sharding, sums);
         log.add(
                 Changes.Cause.EDGES,

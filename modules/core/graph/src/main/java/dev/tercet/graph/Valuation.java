@@ -40,9 +40,13 @@ public final class Valuation {
         return usualDate;
     }
 
-    /** If so, {@link Ages} has taken the repeats out before a pass begins. */
-    boolean hasAges() {
+    public boolean hasAges() {
         return calendar != null && calendar.isOn();
+    }
+
+    /** The one that a record of this epoch gives its edge. */
+    int ageOf(long key, long larger) {
+        return calendar == null ? Ages.NONE : calendar.ageOf(key, larger, epoch);
     }
 
     long faded(long state) {

@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
@@ -50,7 +51,7 @@ final class Alone implements Forgetting.Team {
 
     /** @param hasTransfer whether a step of a transfer follows, which counts as records do */
     Credits close(long epoch, Edges records, List<Erasure> erasures, boolean hasTransfer) {
-        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, erasures);
+        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, erasures, Build.FORMAT);
         Credits departures = forgetting.depart();
         if (hasTransfer) {
             forgetting.endLull();
@@ -80,9 +81,9 @@ final class Alone implements Forgetting.Team {
     }
 
     @Override
-    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Pass.Share> share) {
         Pass pass = group.begin(half, valuation);
-        List<Message> messages = pass.deduplicate(edges.apply(group));
+        List<Message> messages = pass.deduplicate(share.apply(group));
         while (!messages.isEmpty()) {
             messages = pass.exchange(messages);
         }

@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.Assignment;
+import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
@@ -193,7 +194,7 @@ class HubTransferTest {
     private static void close(Together duty, long epoch, Edges records, List<Erasure> erasures) {
         List<Edges> dealt = GROUPING.deal(records);
         duty.each(member -> {
-            Forgetting forgetting = new Forgetting(member, CALENDAR, member.agenda, epoch, erasures);
+            Forgetting forgetting = new Forgetting(member, CALENDAR, member.agenda, epoch, erasures, Build.FORMAT);
             forgetting.depart();
             forgetting.finish(forgetting
                     .arrive(Arrivals.of(Dates.NONE, 1, _ -> dealt.get(member.index)))

@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
@@ -68,7 +69,7 @@ class LargeEpochTest {
         int most = dealt.stream().mapToInt(Edges::size).max().orElseThrow();
         int passes = Math.ceilDiv(most, calendar.grouping().passRecords());
         List<List<Credits>> credits = team.each(member -> {
-            Forgetting forgetting = new Forgetting(member, calendar, member.agenda, epoch, List.of());
+            Forgetting forgetting = new Forgetting(member, calendar, member.agenda, epoch, List.of(), Build.FORMAT);
             Credits departures = forgetting.depart();
             Pass.Outcome arrivals = forgetting.arrive(
                     Arrivals.of(Dates.NONE, passes, pass -> every(passes, pass, dealt.get(member.index))));

@@ -68,6 +68,7 @@ class PassTest {
             for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
                 Edges records = recordsOf.apply(half);
                 for (Replica site : sites) {
+                    site.hasFewRounds = (epoch + sharding.seed()) % 3 != 0;
                     site.run(grouping, half, records).forEach(credits -> counted.add(credits, half.sign()));
                 }
                 truth.apply(records, half.departures());

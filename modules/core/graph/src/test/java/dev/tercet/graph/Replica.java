@@ -26,6 +26,8 @@ final class Replica implements AutoCloseable {
     /** How many the last half-epoch took. */
     int rounds;
 
+    boolean hasFewRounds;
+
     long bytesBetweenGroups;
 
     private final Duty duty;
@@ -62,9 +64,12 @@ final class Replica implements AutoCloseable {
     List<Credits> run(Grouping grouping, HalfEpoch half, Valuation valuation, Edges records) {
         sent.clear();
         bytesBetweenGroups = 0;
-        List<Edges> dealt = grouping.deal(records);
+        Pass.Route route = !hasFewRounds
+                ? Pass.Route.FORWARDED_FIRST
+                : half.departures() ? Pass.Route.HELD : Pass.Route.FORWARDED_BESIDE;
+        List<Edges> dealt = route == Pass.Route.HELD ? dealToHolders(grouping, records) : grouping.deal(records);
         List<Pass> passes = each(grouping, index -> group(grouping, index).begin(half, valuation));
-        var outboxes = each(grouping, index -> passes.get(index).deduplicate(dealt.get(index)));
+        var outboxes = each(grouping, index -> passes.get(index).deduplicate(new Pass.Share(dealt.get(index), route)));
         for (rounds = 0; !outboxes.getFirst().isEmpty(); rounds++) {
             var last = outboxes;
             outboxes = each(grouping, index -> passes.get(index).exchange(deliver(last, index)));
@@ -77,6 +82,15 @@ final class Replica implements AutoCloseable {
             }
         }
         return outcomes.stream().map(Pass.Outcome::credits).toList();
+    }
+
+    private List<Edges> dealToHolders(Grouping grouping, Edges records) {
+        HubList hubs = new HubList(group(grouping, 0));
+        List<Edges> dealt = each(grouping, _ -> new Edges(0));
+        for (int i = 0; i < records.size(); i++) {
+            dealt.get(hubs.holder(records.first(i), records.second(i))).add(records.first(i), records.second(i));
+        }
+        return dealt;
     }
 
     /** Between epochs, freezes, packs, rewrites or restarts some shards. */

@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
@@ -144,7 +145,7 @@ class SketchTest {
         int logged = duty.replica.log.size();
         duty.each(member -> {
             Edges records = dealt.get(member.index);
-            Forgetting forgetting = new Forgetting(member, calendar, member.agenda, epoch, erasures);
+            Forgetting forgetting = new Forgetting(member, calendar, member.agenda, epoch, erasures, Build.FORMAT);
             forgetting.depart();
             forgetting.finish(forgetting
                     .arrive(Arrivals.of(date, passes, pass -> everyNth(records, pass, passes)))

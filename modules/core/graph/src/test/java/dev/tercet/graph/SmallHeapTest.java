@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
@@ -84,7 +85,7 @@ class SmallHeapTest {
                 pairs.add(other, member);
             }
         }
-        Forgetting epoch = new Forgetting(team, calendar, team.agenda, ++team.position, List.of());
+        Forgetting epoch = new Forgetting(team, calendar, team.agenda, ++team.position, List.of(), Build.FORMAT);
         var _ = epoch.depart();
         Pass.Outcome arrivals = epoch.arrive(Arrivals.of(Dates.NONE, 1, _ -> pairs));
         epoch.finish(arrivals.changes());

@@ -1,6 +1,5 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Edges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +16,9 @@ final class Together {
         Agenda agenda = Agenda.EMPTY;
         /** The entries and ages that it has changed in the last {@link #each}. */
         int changed;
+
+        /** In that time. */
+        int rounds;
 
         /** The most edges that it has taken into any one pass. */
         int largestPass;
@@ -36,6 +38,7 @@ final class Together {
 
         @Override
         public List<byte[]> swap(List<byte[]> messages) {
+            rounds++;
             sent.set(index, messages);
             awaitOthers();
             List<byte[]> received = IntStream.range(0, sent.length())
@@ -46,11 +49,11 @@ final class Together {
         }
 
         @Override
-        public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+        public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Pass.Share> share) {
             Pass pass = compute(group -> group.begin(half, valuation));
             List<Message> messages = compute(group -> {
-                Edges taken = edges.apply(group);
-                largestPass = Math.max(largestPass, taken.size());
+                Pass.Share taken = share.apply(group);
+                largestPass = Math.max(largestPass, taken.records().size());
                 return pass.deduplicate(taken);
             });
             while (!messages.isEmpty()) {
@@ -96,7 +99,7 @@ final class Together {
     <T> List<T> each(Function<Member, T> steps) {
         List<CompletableFuture<T>> running = new ArrayList<>();
         for (Member member : members) {
-            member.changed = 0;
+            member.changed = member.rounds = 0;
             running.add(CompletableFuture.supplyAsync(() -> steps.apply(member), Thread::startVirtualThread)
                     .whenComplete((_, failure) -> {
                         if (failure != null) {

@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
@@ -173,7 +174,7 @@ class ValuesTest {
     private static void close(
             Together team, Calendar calendar, long epoch, List<Call> calls, List<Erasure> erasures, int passes) {
         team.each(member -> {
-            Forgetting forgetting = new Forgetting(member, calendar, member.agenda, epoch, erasures);
+            Forgetting forgetting = new Forgetting(member, calendar, member.agenda, epoch, erasures, Build.FORMAT);
             forgetting.depart();
             List<Call> own = calls.stream()
                     .filter(call -> calendar.grouping().groupOf(call.edge.smaller) == member.index)

@@ -13,7 +13,6 @@ import dev.tercet.graph.Valuation;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Dates;
-import dev.tercet.model.Edges;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
@@ -87,7 +86,7 @@ final class EpochCloser implements Forgetting.Team {
         Shares dealt = new Shares(shares, store.grouping(), calendar.stampOf(epoch), format);
         clues.earn(dealt.count());
         earliestLive = dealt.areAllLive() ? dealt.earliestDate() : Dates.NONE;
-        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, dealt.erasures());
+        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, dealt.erasures(), format);
         Credits departures = forgetting.depart();
         // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
         boolean hasTransfer = transfers.hasStep(epoch);
@@ -138,6 +137,9 @@ final class EpochCloser implements Forgetting.Team {
 
     @Override
     public void apply(List<Changes> changes) {
+        if (changes.isEmpty()) {
+            return;
+        }
         stopwatch.enter(Stage.APPLYING);
         store.stage(changes);
         entries += changes.stream()
@@ -148,15 +150,19 @@ final class EpochCloser implements Forgetting.Team {
     }
 
     @Override
-    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Pass.Share> share) {
         long beganMillis = scheduler.monotonicMillis();
         int looks = clues.looks();
         Step step = store.compute(group -> {
             Pass pass = group.begin(half, valuation);
             pass.allowLooks(looks);
             pass.allowSlowClues(earliestLive);
-            return step(pass, pass.deduplicate(edges.apply(group)));
+            return step(pass, pass.deduplicate(share.apply(group)));
         });
+        if (!half.departures() && valuation.hasAges()) {
+            // That step is mostly the lookups of repeats.
+            beganMillis = scheduler.monotonicMillis();
+        }
         while (step.outcome == null) {
             Step sent = step;
             List<byte[]> received = swap(sent.encoded, Letters::areSameMessages);
