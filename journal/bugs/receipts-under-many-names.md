@@ -22,6 +22,6 @@ Only the receipts of the last two seconds before a failover are counted for nobo
 No cure fits the names that are in use. The API lets one producer use several tokens, such as one for live calls and one for old ones, and promises a 409 for other content under any of them.
 A lane gets the very same requests from such a producer as from a producer and a thief, so it cannot refuse only the thief.
 So a name now says whose it is: one that begins with `token:NAME:` is taken only from tokens named NAME. A replaced token and a second one for backfills have the same name, a look-up needs nothing new, and nothing is stored. Tokens that list their producers would protect a name only if every other token had such a list.
-`IngestTest.anotherTokenCannotUseUpTheSequencesOfANameThatHasAnOwner` replaced a test that asked this for any name. `ReceiptsTest.aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken` is expected to fail.
+`IngestTest.anotherTokenCannotUseUpTheSequencesOfANameThatHasAnOwner` shows that. A name without an owner is as open as before, so in `ReceiptsTest`, `anotherTokenCannotUseUpAProducersSequences` and `aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken` are still expected to fail.
 
 **Cost.** The receipts' records have version 2, and version 1 is still read. A receipt takes two more bytes of heap. The message that hands a batch to its leader has changed.

@@ -72,6 +72,17 @@ class ReceiptsTest {
     }
 
     @Test
+    @KnownBug(page = "receipts-under-many-names", failsWith = "has used this sequence for other records")
+    void anotherTokenCannotUseUpAProducersSequences() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
+            cluster.save("a-1", new Ingest.Batch("p", 0, Edges.wrap(1, 2), "honest"));
+            var _ = Cluster.failureOf(() -> cluster.save("a-1", new Ingest.Batch("p", 1, Edges.wrap(1, 3), "thief")));
+            assertThat(cluster.save("a-1", new Ingest.Batch("p", 1, Edges.wrap(1, 4), "honest")))
+                    .isPositive();
+        }
+    }
+
+    @Test
     void aProducerLeavesRoomForTheOthersOnItsToken() {
         ReceiptTable table = new ReceiptTable(CAPACITY / 10, 1);
         fill(table, "shared", sequence -> BatchId.of("wild", sequence), 1);

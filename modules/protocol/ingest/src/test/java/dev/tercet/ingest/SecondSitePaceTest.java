@@ -78,7 +78,7 @@ class SecondSitePaceTest {
         for (long end = second + seconds; second < end; second++) {
             long before = saved;
             for (int batch = 0; batch < 10; batch++) {
-                long nowMillis = 1_000 * second + 100 * batch;
+                long nowMillis = 1_000 * second + 100L * batch;
                 if (Cluster.failureOf(() -> pace.admit(nowMillis, 100)) == null) {
                     saved += 100;
                     longestSilenceS = Math.max(longestSilenceS, second - savedSecond);
