@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * seconds, and sent again if their site has lost them.
  */
 public final class Producer implements AutoCloseable {
-    /** @param linger how long a record may wait for its batch to fill */
+    /**
+     * @param batchesInFlight if it is more than one, up to eight small batches of dated calls count as one
+     * @param linger how long a record may wait for its batch to fill
+     */
     public record Options(int batchRecords, int batchesInFlight, Duration linger) {
         public static final Options DEFAULT = new Options(20_000, 8, Duration.ofMillis(50));
     }
@@ -56,6 +59,9 @@ public final class Producer implements AutoCloseable {
     /** A producer that has failed has probably lost its site, so it does not wait for that again. */
     private static final Duration LAST_LOOK = Duration.ofSeconds(2);
 
+    /** Calls of many minutes make many small batches, so up to this many of those count as one in flight. */
+    private static final int SHARES_OF_A_SLOT = 8;
+
     /** Made beforehand, since the usual cause is a full heap. */
     private final TercetException died =
             new TercetException(ErrorCode.IN_DOUBT, "an error, such as a full heap, ended the sending of a batch");
@@ -66,7 +72,8 @@ public final class Producer implements AutoCloseable {
     // A fresh name, because batches are cut by timing and would differ under an old name's sequences.
     private final String name = "producer-" + UUID.randomUUID();
     private final AtomicLong pieces = new AtomicLong();
-    private final Semaphore slots;
+    private final int allShares;
+    private final Semaphore shares;
     private final AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, 0, 0, 0, null));
     private volatile @Nullable TercetException refusal;
     private volatile @Nullable TercetException doubt;
@@ -103,7 +110,8 @@ public final class Producer implements AutoCloseable {
         this.sender = sender;
         this.held = held;
         this.options = options;
-        this.slots = new Semaphore(options.batchesInFlight);
+        this.allShares = (int) Math.min((long) SHARES_OF_A_SLOT * options.batchesInFlight, Integer.MAX_VALUE);
+        this.shares = new Semaphore(allShares);
     }
 
     public void add(long first, long second) {
@@ -131,25 +139,26 @@ public final class Producer implements AutoCloseable {
         }
         long minute = calledAt == Ingest.ANY_TIME ? calledAt : Dates.stampOf(Dates.of(calledAt));
         if (minute != pendingCalledAt) {
-            dispatchIfStill(sequence);
+            // With one batch in flight, the caller may count on their order.
+            dispatchIfStill(sequence, options.batchesInFlight > 1);
             pendingCalledAt = minute;
         }
         pending.add(first, second);
         if (pending.size() >= options.batchRecords) {
-            dispatch();
+            dispatch(SHARES_OF_A_SLOT);
         } else if (pending.size() == 1) {
             long lingering = sequence;
             CompletableFuture.delayedExecutor(
                             options.linger.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread)
-                    .execute(() -> dispatchIfStill(lingering));
+                    .execute(() -> dispatchIfStill(lingering, false));
         }
     }
 
     /** Waits until everything added so far is acknowledged. */
     public synchronized Progress flush() {
-        dispatchIfStill(sequence);
-        slots.acquireUninterruptibly(options.batchesInFlight);
-        slots.release(options.batchesInFlight);
+        dispatchIfStill(sequence, false);
+        shares.acquireUninterruptibly(allShares);
+        shares.release(allShares);
         TercetException failure = failure();
         if (failure != null) {
             // A copy, because try-with-resources cannot add an exception to itself as suppressed.
@@ -183,20 +192,23 @@ public final class Producer implements AutoCloseable {
         held.confirmAll();
     }
 
-    private synchronized void dispatchIfStill(long lingering) {
+    private synchronized void dispatchIfStill(long lingering, boolean sharesASlot) {
         if (sequence == lingering && pending.size() > 0 && failure() == null) {
-            dispatch();
+            dispatch(
+                    sharesASlot
+                            ? Math.ceilDiv(SHARES_OF_A_SLOT * pending.size(), options.batchRecords)
+                            : SHARES_OF_A_SLOT);
         }
     }
 
     /** If this fails, the batch is either still pending or has failed the producer, and no slot is held for it. */
-    private void dispatch() {
+    private void dispatch(int taken) {
         Edges batch = pending;
         long batchSequence = sequence;
         long calledAt = pendingCalledAt;
         Edges next = new Edges(batch.size());
-        Thread delivery = Thread.ofVirtual().name(name).unstarted(() -> deliver(batchSequence, batch, calledAt));
-        slots.acquireUninterruptibly();
+        Thread delivery = Thread.ofVirtual().name(name).unstarted(() -> deliver(batchSequence, batch, calledAt, taken));
+        shares.acquireUninterruptibly(taken);
         pending = next;
         sequence++;
         boolean started = false;
@@ -206,12 +218,12 @@ public final class Producer implements AutoCloseable {
         } finally {
             if (!started) {
                 doubt = died;
-                slots.release();
+                shares.release(taken);
             }
         }
     }
 
-    private void deliver(long batchSequence, Edges batch, long calledAt) {
+    private void deliver(long batchSequence, Edges batch, long calledAt, int taken) {
         TercetException failure = died;
         try {
             save(name, batchSequence, batch, calledAt, false);
@@ -230,7 +242,7 @@ public final class Producer implements AutoCloseable {
             } else if (failure != null) {
                 refusal = failure;
             }
-            slots.release();
+            shares.release(taken);
         }
     }
 

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,26 @@ class ProducerTest {
         producer.add(3, 4);
 
         assertThat(failureOf(producer::flush)).isEqualTo(ErrorCode.IN_DOUBT);
+    }
+
+    /** No batch is acknowledged until all sixteen are on their way. */
+    @Test
+    void theSmallBatchesOfManyMinutesShareTheSlots() {
+        AtomicInteger sent = new AtomicInteger();
+        CompletableFuture<Void> allSent = new CompletableFuture<Void>().orTimeout(1, TimeUnit.MINUTES);
+        Producer producer = new Producer(
+                (_, _, records, _, _) -> {
+                    if (sent.incrementAndGet() == 16) {
+                        allSent.complete(null);
+                    }
+                    allSent.join();
+                    return new Ingest.Receipt(700, records.size());
+                },
+                nothingLost(),
+                new Producer.Options(1_000, 2, Duration.ofDays(1)));
+        LongStream.rangeClosed(0, 16).forEach(minute -> producer.add(1, 2, 1_700_000_000_000L + 60_000 * minute));
+
+        assertThat(producer.flush().batches()).isEqualTo(17);
     }
 
     private static HeldBatches nothingLost() {
