@@ -31,5 +31,61 @@ Each change was simulated for the same four leaders.
 | A reader of a dead node looks for its successor every 50 ms, instead of every 250 ms | 3.7 to 4.5 s | No. The wait is for gossip, not for the reader |
 | A node counts as dead after 1 s of silence, instead of 1.5 s | 3.4 to 4.1 s | No. It gains under half a second, and a busy machine's pauses would cause more failovers |
 
-A refused connection would show at once that a process has been killed. It was not used, because a machine that loses power refuses nothing, and that is the case to be met.
-What remains is a standby leader with its ledger already open, which would save about three of the five round trips, and more processors for the busiest duty.
+A refused connection would show at once that a process has been killed. It was not used at first, because a machine that loses power refuses nothing.
+
+## Half a second to notice
+
+The goal became a p99 of 3 s through any death at 60% of the peak, where a run had 5.8 s. A record's delay is then about its usual second, and the pause. So the pause must be under 2 s, and noticing alone took 1.5 to 1.75 s.
+
+`cluster.Lookout` uses the calls that gossip makes anyway. A neighbour is dead once it has missed a report, and has refused a call or left one unanswered for four waits of about 0.1 s. The other nodes of a large site take the word of its speaker.
+That is about what a lane's failover costs, so a wrong guess at most doubles a stall. It differs from the shorter silence above in three ways.
+
+- The waits grow where all replies are slow, and the observer's own pause uses up only one.
+- A node that has been slow to answer gets the whole 1.5 s for a minute, so one that keeps pausing is given up once.
+- A ping through a third node must fail too. **The first version had none,** and took a broken path between two neighbours for a death.
+
+**The second version also gave a stalled node's parts away,** so a pause of 0.8 s made its team change leaders. Waking a twin costs far more than moving a lane. Its neighbours now keep it in their teams for the whole 1.5 s unless it has refused a call, while lanes, gateways and the other sites go by the quick verdict.
+
+## Fewer trips to the registry
+
+With the quick verdict, a takeover's own time was the largest part: three trips to the registry of 0.2 to 0.5 s each, one to the partner, and a fourth before the first batch.
+
+| Change | Saves | Why it is safe |
+|---|---|---|
+| The new ledger is created while the document is read, under the old writer's term from gossip | With the next, one trip | A writer deletes only unlisted ledgers of lower terms. If the document has a later term, the ledger is discarded |
+| The claim is left out if a bookie nearby vouches for the end | | The write that lists the new ledger fails if the old writer has moved. The next attempt then claims first |
+| The check for a retirement begins once the old leader is fenced | One trip before the first batch | A survivor's takeover after that check either defeats this one, or fences it |
+| Each node keeps a session with a second voter, and drops that with a dead one at the verdict | About five round trips, and 2 s after a loss of power, if the dead node was the site's voter. This is reasoned, since the simulation has no sessions | It only chooses where requests go |
+
+| Not built | Why |
+|---|---|
+| A second ledger that is listed in advance, so that leaving a dead bookie needs no registry | Every takeover would have to prove that it was never used, from other bookies. At a site of two nodes, [a death beside a restart](bugs/death-beside-a-restart.md) would stop a lane again |
+| Confirming on three bookies of four | Either two copies cross the link, or the partner's bookie is on the path as before |
+| A successor that keeps the document at hand | It changes several times a minute, and fencing by a stale one costs more than the trip saves |
+
+A log also leaves a bookie whose node is slow, and one at its own site that is 0.5 s behind the other two. A slow leader refuses only unnamed batches while it hands over, since the others can be sent again.
+
+## Measured
+
+These are single runs of `FailoverTrial`'s clusters in virtual time, on the reference network. Each cell is the oldest T and the slowest acknowledgement, in seconds. Without a fault, T is 0.9 to 1.5 s old there.
+
+| Death | Nodes at a site | Before | The quick verdict | And the shorter takeover |
+|---|--:|--:|--:|--:|
+| `c-4` is killed | 4 | 4.1, 3.3 | 3.3, 2.4 | 2.6, 1.3 |
+| `c-4` loses power | 4 | 4.4, 3.3 | 3.4, 2.6 | 3.1, 1.6 |
+| `d-3` loses power | 4 | 4.2, 3.1 | 2.8, 2.0 | 2.8, 1.5 |
+| `a-1`, a voter, is killed | 2 | 4.2, 3.3 | 3.1, 2.1 | 2.4, 1.3 |
+| `a-1` loses power | 2 | 4.4, 3.4 | 3.2, 2.3 | 3.0, 1.7 |
+| `e-1`, Singapore's voter, loses power | 2 | 4.3, 3.9 | 3.6, 3.1 | 3.1, 2.1 |
+| `e-2` is killed | 2 | 4.0, 3.0 | 2.7, 1.6 | 2.4, 1.4 |
+| `e-2` loses power | 2 | 4.1, 2.9 | 3.2, 2.0 | 2.6, 1.6 |
+
+The last two columns are from before the ping through a third node, which adds up to 0.2 s at a distant site of two nodes, and before stalled nodes kept their parts. The columns also differ by changes to gossip that were made meanwhile.
+
+**The refusals at a node's return were the driver's.** It chose a node at random, also one that was starting, and that rightly says `not_ready`. Our clients stay with a node that works, and the manual tells a load balancer to go by `/readyz`. The driver now does so too, once a node has failed to answer.
+
+## What stands in the way
+
+- If ZooKeeper's leader loses power, its followers wait 2 s before they vote, and T and every takeover wait for that. The verdict could start the vote, but a wrong one would then cost an election.
+- A client needs 4 s to leave a node that has lost power, so the batches that it sent there miss the goal. It could send a named batch to a second node after a second.
+- A partner's bookie whose disk is slow, on a machine that is not, is left only after 1.5 to 2.5 s, since a lane cannot tell it from a lossy link.

@@ -24,5 +24,7 @@ while its share of the link is 37 kB/s. It gains ground only as the test's graph
 **A failed attempt.** With [a patch](../../experiments/stragglers/README.md), the lanes slow down once a new replica has lost 10 s against the clock. In `alsoIfTheGraphNeverFillsUp` they did so about 40 s into the load, and the move missed the 120 s allowed.
 When they slowed after a loss of only 3 s, and at once to a thirty-second, the move ended in time. That was not kept either, since a short hitch of any move could then refuse nearly all batches, with T fresh.
 
+**A bound.** The lanes now [slow down once the second site has lost 15 minutes](../second-site-pace.md), after which it should gain ground at any load. That is far later than the test allows, and was tried only on a model of the site.
+
 **Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail. It allows 120 s, and takes 25 s under a light load.
 Its first load, 12,000 records/s, lay at the edge: an unrelated change of timing let the move end after 92 s, while the next seed still missed the limit. So the load was doubled, and both seeds miss it.

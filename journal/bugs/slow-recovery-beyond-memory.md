@@ -25,7 +25,7 @@ The tester's run came before that bug was partly fixed. Whether it explains the 
 - The twin has meanwhile done two nodes' work, and may be behind itself. While a hot replica is behind and rewriting, its node takes no files for its storing replicas, except those that erasure demands.
   The leaders' nodes do take them, so it has more of its disk than they have. With the first half alone, the returning node was current after 60 s, but its twin was still behind after 300 s.
 
-A hot replica can still lose ground while its node does the work of a dead one, or is slower than the others. That is a lack of machines, and lanes do not refuse batches for it while T is fresh.
+A hot replica can still lose ground while its node does the work of a dead one, or is slower than the others. That is a lack of machines, and lanes did not refuse batches for it while T was fresh.
 
 **A failed attempt.** With [a patch](../../experiments/stragglers/README.md), the lanes slow down when a site's replica advances, but has lost 20 s against the clock. They keep at least a thirty-second of their rates. `aSiteWithSlowerDisksKeepsUp` allows 360 s.
 
@@ -37,5 +37,7 @@ A hot replica can still lose ground while its node does the work of a dead one, 
 
 The slow site stands nearly still for its first 40 s, and so looks like one that is paused, for which refusing batches would do nothing. It then has those 40 s of full load to work off.
 Meanwhile all ingest was held to a thirty-second for five minutes, with T fresh. That is worse for producers than the missing redundancy, which status reports.
+
+**A bound.** The lanes now [slow down once the site has lost 15 minutes](../second-site-pace.md), to two thirds of what it stores. That is far later than the test allows, and was tried only on a model of the site.
 
 **Test.** `BusyFollowerTest.aNodeThatReturnsCatchesUpUnderLoad`. `aSiteWithSlowerDisksKeepsUp` is expected to fail. The tester's run on real processes was not repeated.

@@ -24,7 +24,7 @@ class LateRetirementTest {
         Tuning cramped = Tuning.from(Draw.random(new Random(1), true));
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1))).with(cramped)) {
             cluster.startAll().awaitWhole();
-            cluster.world.machines().forEach(machine -> machine.setSlowness(20));
+            cluster.world.machines().forEach(machine -> machine.setSlowness(40));
             cluster.world.machines(2).forEach(Machine::wipe);
             cluster.world.runFor(20_000);
             Ingest ingest = cluster.call("a-1", Engine::ingest);
@@ -38,7 +38,7 @@ class LateRetirementTest {
             cluster.world.runFor(30_000);
 
             Status status = cluster.status();
-            // The bug costs another 22 s.
+            // The bug costs another 8 s.
             cluster.await(later -> later.now() - later.watermark() < 15_000, 60_000);
             assertThat(status.now() - status.watermark())
                     .as("the age of T after the retirement")

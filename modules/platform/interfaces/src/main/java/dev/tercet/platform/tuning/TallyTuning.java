@@ -21,8 +21,8 @@ public final class TallyTuning extends DerivedSection {
     public final long spillsFromBytes = shrink(128L << 10, 1L);
 
     /**
-     * A tally that has this many entries past a frozen T waits, since each takes 200 bytes of heap. That is at least four
-     * hours. The credits are kept meanwhile, so a longer outage costs only the time to catch up.
+     * A tally that has this many entries past a frozen T waits, since each takes 200 bytes of heap. That is about twenty
+     * hours, since stamps are coarse meanwhile. The credits are kept meanwhile, so a longer outage costs only the time to catch up.
      */
     public final int maxEntriesAhead = shrink(150_000, 600);
 
