@@ -10,7 +10,13 @@ public enum ExportTable {
     /** Each edge once, with the smaller number first. */
     EDGES("a", "b"),
     /** For backups: the same edges, each with a stamp by which it was last seen, and that of its first call or 0. */
-    AGES("a", "b", "last_seen", "first_seen");
+    AGES("a", "b", "last_seen", "first_seen"),
+
+    /**
+     * For backups: the triangles that each number closed on each of the last UTC days, by the stamp of the day's start. Each
+     * part ends with a row for number 0, whose stamp is the one after which the cluster has kept days.
+     */
+    DAYS("subscriber", "day", "closed");
 
     /** Among the changes of {@link #AGES}: the last_seen of an edge that has left, or the first_seen of one that was only seen again. */
     public static final long NONE = -1;
@@ -32,6 +38,11 @@ public enum ExportTable {
 
     public List<String> columns() {
         return columns;
+    }
+
+    /** Only those can move on to a later watermark. */
+    public boolean isOfEdges() {
+        return this == EDGES || this == AGES;
     }
 
     public String id() {

@@ -52,8 +52,12 @@ public final class CreditCodec {
          */
         void row(long subscriber, long closed, long opened, long contacts);
 
-        /** The subscriber's erasure is done in this epoch. It may be told more than once. */
-        default void erased(long subscriber) {}
+        /**
+         * The subscriber's erasure is done in this epoch. It may be told more than once.
+         *
+         * @param hasDays whether the epoch is of a format in which tallies keep days
+         */
+        default void erased(long subscriber, boolean hasDays) {}
     }
 
     private final Homes homes;
@@ -157,7 +161,7 @@ public final class CreditCodec {
             read(
                     version,
                     body,
-                    sink::erased,
+                    subscriber -> sink.erased(subscriber, version == VERSION_WITH_RICE_ROWS),
                     sink::global,
                     rows -> unpack.accept(rows, (number, closed, gained) -> sink.row(number, closed, 0, gained)),
                     rows -> unpack.accept(rows, (number, opened, lost) -> sink.row(number, 0, opened, -lost)));
@@ -182,7 +186,7 @@ public final class CreditCodec {
             }
 
             @Override
-            public void erased(long subscriber) {
+            public void erased(long subscriber, boolean hasDays) {
                 erased.add(subscriber);
             }
         };

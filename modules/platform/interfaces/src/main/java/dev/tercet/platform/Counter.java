@@ -93,6 +93,8 @@ public enum Counter {
     TALLY_FULL_DISK_WAITS("Writes that a tally put off because the disk was full"),
     TALLY_FILE_REPAIRS("Damaged snapshots and log files of tallies that were written again"),
     TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),
+    TALLY_DAY_FETCHES("Times that a tally completed its days from other replicas, after a copy or damage"),
+    TALLY_DAYS_LOST("Times that all replicas of a tally had lost a day, so that surges now reach less far back"),
     TALLY_REBUILDS("Tallies whose files were too damaged to load, and were set aside"),
     TALLY_COPIES("Tallies that were too far behind to catch up, and were copied from their other replicas"),
     TALLY_DISPUTES("Times that this node found that tallies disagree"),

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param rules oldest first, with consecutive numbers
  * @param lastOrder the version in which an operator last changed the sites, the plan, retention or the revocations
  * @param name null unless the cluster has taken its seed over from a backup; see {@link #identity}
+ * @param daysFrom null if the days begin with the cluster; see {@link #daysBegin}
  */
 public record ClusterRecord(
         int format,
@@ -51,9 +53,13 @@ public record ClusterRecord(
         List<Rules> rules,
         Territory territory,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lastOrder,
-        @Nullable Long name) {
+        @Nullable Long name,
+        @Nullable Long daysFrom) {
     public static final String KEY = Registry.CLUSTER_RECORD;
     public static final int FORMAT = Build.FORMAT;
+
+    /** From this format on, tallies keep days. */
+    public static final int DAYS_FORMAT = 11;
 
     /**
      * The changes to the layout that are under way.
@@ -124,6 +130,7 @@ public record ClusterRecord(
                         FORMAT)),
                 Territory.founding(topology),
                 0,
+                null,
                 null);
     }
 
@@ -131,6 +138,23 @@ public record ClusterRecord(
     public ClusterRecord named(@Nullable Long other) {
         ObjectNode fields = Json.MAPPER.valueToTree(this);
         return Json.MAPPER.convertValue(fields.put("name", other), ClusterRecord.class);
+    }
+
+    /**
+     * The stamp after which surges over days have every closing. It is earlier than the cluster if they came from a backup,
+     * and later if the cluster had an older format, or has lost a day. Empty in those formats.
+     */
+    public OptionalLong daysBegin() {
+        return format < DAYS_FORMAT
+                ? OptionalLong.empty()
+                : OptionalLong.of(
+                        Objects.requireNonNullElse(daysFrom, settings().stampOf(firstEpoch)));
+    }
+
+    /** The same version, for a write that has already made another change. */
+    public ClusterRecord andDaysFrom(@Nullable Long stamp) {
+        ObjectNode fields = Json.MAPPER.valueToTree(this);
+        return Json.MAPPER.convertValue(fields.put("days_from", stamp), ClusterRecord.class);
     }
 
     /** Tells this cluster from all others. The seed does not, since a restore may keep it. */
@@ -162,7 +186,8 @@ public record ClusterRecord(
                 rules,
                 territory,
                 lastOrder,
-                name);
+                name,
+                daysFrom);
     }
 
     public ClusterRecord with(Layout newLayout) {
@@ -190,7 +215,8 @@ public record ClusterRecord(
                 rules,
                 other,
                 lastOrder,
-                name);
+                name,
+                daysFrom);
     }
 
     /** The next version, which builds of an older format refuse. */
@@ -251,7 +277,8 @@ public record ClusterRecord(
                 rules,
                 territory,
                 lastOrder,
-                name);
+                name,
+                daysFrom);
     }
 
     /**
@@ -280,7 +307,8 @@ public record ClusterRecord(
                 all,
                 territory,
                 lastOrder,
-                name);
+                name,
+                daysFrom);
     }
 
     /** Fails with NOT_READY if they begin something, and have no epoch yet. That lasts for a moment. */

@@ -80,7 +80,8 @@ public final class Engine {
         new Graphs(platform, membership, feeds, stores).start();
         handover = new Handover(platform, membership);
         new GraphReads(platform, membership, stores::get).start();
-        Tallies tallies = new Tallies(platform, membership, feeds);
+        Tallies tallies =
+                new Tallies(platform, membership, feeds, new RecordEditor(platform, membership.state())::change);
         tallies.start();
         answerer = new Answerer(platform, membership);
         lanes.weighWith(answerer::contactCounts);

@@ -4,6 +4,7 @@ import dev.tercet.api.Releases;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
@@ -77,11 +78,17 @@ final class Finalizer {
         refuseFor(
                 silent(record, askAll(record, Upgrade.COMMIT, format)),
                 "did not confirm it. The others can no longer go back, so start those nodes and finalize again");
-        editor.change(present -> present.format() >= format
-                ? present
-                : present.withRules(
-                        rules -> rules.withFormat(format), state.progress().schedule()));
+        editor.change(present -> present.format() >= format ? present : raised(present, format));
         LOG.info("Upgraded the cluster from format {} to format {}", record.format(), format);
+    }
+
+    /** Days begin with about the first epoch of the new rules. Every tally still has its log from there on. */
+    private ClusterRecord raised(ClusterRecord present, int format) {
+        Schedule schedule = state.progress().schedule();
+        ClusterRecord next = present.withRules(rules -> rules.withFormat(format), schedule);
+        return present.daysBegin().isEmpty() && next.daysBegin().isPresent()
+                ? next.andDaysFrom(present.settings().stampOf(Math.max(present.firstEpoch(), schedule.horizon())))
+                : next;
     }
 
     /** Has the replies of those that answer. */

@@ -111,7 +111,8 @@ public final class Founding {
                         record.topology().withAddressesOf(configured),
                         record.layout(),
                         record.revocations())
-                .named(record.name()));
+                .named(record.name())
+                .andDaysFrom(record.daysFrom()));
     }
 
     /** Whether the folder was filled by a restore, and has not been in a cluster since. */

@@ -191,7 +191,8 @@ final class Cluster implements AutoCloseable {
                 record.rules(),
                 record.territory(),
                 record.lastOrder(),
-                record.name()));
+                record.name(),
+                null));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {
                 node.membership.state().learn(record);

@@ -17,7 +17,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.query.Watermarks.Mark;
 import dev.tercet.reads.GraphClient;
 import dev.tercet.tally.Counts;
-import dev.tercet.tally.Rank;
+import dev.tercet.tally.DayWindow;
 import dev.tercet.tally.Retention;
 import dev.tercet.tally.TallyCalls.Epochs;
 import java.time.LocalDate;
@@ -41,6 +41,7 @@ public final class Answerer implements Answers {
     private final DutyTallies duties;
     private final FanOut fanOut;
     private final TriangleLister lister;
+    private final SurgeFinder surgeFinder;
     private final RingFinder ringFinder;
     private final Contacts contacts;
     private final Exporter exporter;
@@ -58,6 +59,7 @@ public final class Answerer implements Answers {
         this.tallies = new TallyClient(platform, membership);
         this.duties = new DutyTallies(platform, membership, tallies);
         this.fanOut = new FanOut(platform);
+        this.surgeFinder = new SurgeFinder(state, watermarks, gather, fanOut, duties);
         this.lister = new TriangleLister(platform, state, watermarks, fanOut, graphs);
         this.exporter = new Exporter(platform, membership, watermarks, new PartScan(platform, state, tallies, graphs));
         this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
@@ -219,29 +221,26 @@ public final class Answerer implements Answers {
 
     @Override
     public Surges surges(int windowS, int limit, Moment moment) {
-        requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
+        return surges(windowS, limit, 0, moment);
+    }
+
+    /** @param prefix the digits with which the numbers must begin, or 0 */
+    public Surges surges(int windowS, int limit, long prefix, Moment moment) {
+        if (!DayWindow.isOne(windowS) && (windowS < 1 || windowS > MAX_WINDOW_S)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "window_s must be from 1 to " + MAX_WINDOW_S + ", or up to " + DayWindow.MOST_DAYS
+                            + " whole days of " + DayWindow.DAY_S + ", not " + windowS);
+        }
         requireWithin("limit", limit, 1, MAX_RANKED);
+        requireWithin("prefix", prefix, 0, Numbers.MAX);
         requireHistory(moment);
-        return freshness.search(moment, () -> topSurges(windowS, limit, moment), Surges::watermark);
+        return freshness.search(moment, () -> surgeFinder.top(windowS, limit, prefix, moment), Surges::watermark);
     }
 
     /** Like {@link #surges}, without the limits that clients have. */
     public Surges topSurges(int windowS, int limit, Moment moment) {
-        long length = state.record().epochs(windowS * 1000L);
-        Gather.Result<List<Rank>> result = gather.at(
-                moment,
-                IntStream.range(0, state.record().layout().duties())
-                        .<Gather.Share<List<Rank>>>mapToObj(
-                                duty -> epochs -> duties.surges(duty, epochs, length, limit))
-                        .toList());
-        List<Surge> top = result.shares().stream()
-                .flatMap(List::stream)
-                .sorted()
-                .limit(limit)
-                .map(rank -> new Surge(rank.subscriber(), rank.closed()))
-                .toList();
-        return new Surges(
-                result.mark().stamp(), settings().stampOf(result.mark().epoch() - length), top);
+        return surgeFinder.top(windowS, limit, 0, moment);
     }
 
     @Override

@@ -42,6 +42,9 @@ final class DutyTallies {
     static final Rpc<AskSurges, TallyCalls.Surges> SURGES =
             new Rpc<>("duty.surges", AskSurges.class, TallyCalls.Surges.class);
 
+    static final Rpc<TallyCalls.AskRanks, TallyCalls.Surges> RANKS =
+            new Rpc<>("duty.ranks", TallyCalls.AskRanks.class, TallyCalls.Surges.class);
+
     /** With so many standard deviations to spare, a tally has more than it is asked for less than once in a million. */
     private static final int SPARE_DEVIATIONS = 5;
 
@@ -55,6 +58,7 @@ final class DutyTallies {
         this.fanOut = new FanOut(platform);
         membership.network().serve(SUBSCRIBERS, this::gatherSubscribers);
         membership.network().serve(SURGES, this::gatherSurges);
+        membership.network().serve(RANKS, this::gatherRanks);
     }
 
     /**
@@ -75,11 +79,32 @@ final class DutyTallies {
 
     /** By epoch. */
     List<List<Rank>> surges(int duty, Epochs epochs, long length, int limit) {
-        Part any = new Part(
+        return tallies.rank(anyPartOf(duty), epochs, SURGES, new AskSurges(duty, epochs, length, limit))
+                .byEpoch();
+    }
+
+    /** The best of the whole duty of the question's part. */
+    List<Rank> ranks(TallyCalls.AskRanks ask) {
+        return ranksAt(anyPartOf(ask.part().duty()), RANKS, ask).getFirst();
+    }
+
+    private Part anyPartOf(int duty) {
+        return new Part(
                 duty,
                 Math.floorMod(state.self().hashCode(), state.record().layout().parts()));
-        return tallies.rank(any, epochs, SURGES, new AskSurges(duty, epochs, length, limit))
-                .byEpoch();
+    }
+
+    private List<List<Rank>> ranksAt(
+            Part part, Rpc<TallyCalls.AskRanks, TallyCalls.Surges> rpc, TallyCalls.AskRanks ask) {
+        return tallies.rank(part, Epochs.all(List.of(ask.epoch())), rpc, ask).byEpoch();
+    }
+
+    private TallyCalls.Surges gatherRanks(TallyCalls.AskRanks ask) {
+        List<Part> parts = state.record().layout().partsOf(ask.part().duty());
+        return new TallyCalls.Surges(best(
+                ask.limit(),
+                parts.size(),
+                depth -> fanOut.each(parts, part -> ranksAt(part, TallyCalls.RANKS, ask.of(part, depth)))));
     }
 
     private TallyCalls.Subscribers gatherSubscribers(AskSubscribers ask) {

@@ -41,4 +41,7 @@ interface ExportSource {
 
     /** Rows of {@link ExportTable#AGES}. */
     Page ages(long epoch, long[] after, int limit);
+
+    /** Rows of {@link ExportTable#DAYS}. */
+    Page days(long epoch, long[] after, int limit);
 }

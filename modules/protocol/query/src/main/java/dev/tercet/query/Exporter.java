@@ -33,16 +33,22 @@ final class Exporter {
     private static final Pattern SHARE = Pattern.compile("(\\d{1,4})/(\\d{1,4})(?:/(\\d{1,18}))?");
 
     private record Cursor(long cluster, ExportTable table, long stamp, long[] position) {
-        private static final int TABLES = ExportTable.values().length;
+        /** Earlier releases had three tables, and must read these cursors. So a fourth is marked by the stamp's sign. */
+        private static final int TABLES = 3;
 
         static Cursor parse(ExportTable table, String text) {
             try {
                 long[] fields = Arrays.stream(text.split("_", -1))
                         .mapToLong(field -> Long.parseLong(field, Character.MAX_RADIX))
                         .toArray();
-                if (fields.length > 2 && fields[0] % TABLES == table.ordinal() && fields[1] >= 0) {
+                if (fields.length > 2
+                        && fields[0] % TABLES == table.ordinal() % TABLES
+                        && signed(table, fields[1]) >= 0) {
                     return new Cursor(
-                            fields[0] / TABLES, table, fields[1], Arrays.copyOfRange(fields, 2, fields.length));
+                            fields[0] / TABLES,
+                            table,
+                            signed(table, fields[1]),
+                            Arrays.copyOfRange(fields, 2, fields.length));
                 }
             } catch (NumberFormatException notOurs) {
                 // Reported below.
@@ -50,8 +56,14 @@ final class Exporter {
             throw badCursor();
         }
 
+        private static long signed(ExportTable table, long stamp) {
+            return table.ordinal() < TABLES ? stamp : ~stamp;
+        }
+
         String text() {
-            return LongStream.concat(LongStream.of(cluster * TABLES + table.ordinal(), stamp), Arrays.stream(position))
+            return LongStream.concat(
+                            LongStream.of(cluster * TABLES + table.ordinal() % TABLES, signed(table, stamp)),
+                            Arrays.stream(position))
                     .mapToObj(field -> Long.toString(field, Character.MAX_RADIX))
                     .collect(Collectors.joining("_"));
         }
@@ -87,6 +99,7 @@ final class Exporter {
             hold(mark, isFirst);
             return switch (table) {
                 case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, rows);
+                case DAYS -> source.days(mark.epoch(), after, rows);
                 case EDGES -> source.edges(mark.epoch(), after, rows);
                 case AGES -> {
                     ExportSource.Page marked = source.ages(mark.epoch(), after, rows);
@@ -143,7 +156,7 @@ final class Exporter {
             after = source.start(table, index, shares);
             if (share.group(3) != null) {
                 long since = Long.parseLong(share.group(3));
-                if (table == ExportTable.SUBSCRIBERS || since > mark.stamp()) {
+                if (!table.isOfEdges() || since > mark.stamp()) {
                     throw badCursor();
                 }
                 after = source.changesOf(
@@ -192,7 +205,7 @@ final class Exporter {
     }
 
     private static boolean asksToMove(Moment moment, Cursor cursor) {
-        return cursor.table != ExportTable.SUBSCRIBERS && moment.at() != null && moment.at() > cursor.stamp;
+        return cursor.table.isOfEdges() && moment.at() != null && moment.at() > cursor.stamp;
     }
 
     private Cursor movedTo(Moment moment, Cursor cursor) {

@@ -58,7 +58,7 @@ final class PartScan implements ExportSource {
 
     @Override
     public long[] start(ExportTable table, int share, int shares) {
-        return startOf(share, shares, table == ExportTable.SUBSCRIBERS ? SUBSCRIBER_FIELDS : EDGE_FIELDS);
+        return startOf(share, shares, table.isOfEdges() ? EDGE_FIELDS : SUBSCRIBER_FIELDS);
     }
 
     @Override
@@ -85,6 +85,15 @@ final class PartScan implements ExportSource {
     public Page subscribers(long epoch, long[] after, int limit) {
         return page(after, SUBSCRIBER_FIELDS, (part, from) -> {
             TallyCalls.Scanned found = tallies.scan(new TallyCalls.AskScan(part, epoch, from[0], from[1], limit));
+            return new Page(found.rows(), found.next());
+        });
+    }
+
+    @Override
+    public Page days(long epoch, long[] after, int limit) {
+        SurgeFinder.daysBegin(state.record());
+        return page(after, SUBSCRIBER_FIELDS, (part, from) -> {
+            TallyCalls.Scanned found = tallies.days(new TallyCalls.AskScan(part, epoch, from[0], from[1], limit));
             return new Page(found.rows(), found.next());
         });
     }

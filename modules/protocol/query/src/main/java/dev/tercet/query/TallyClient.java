@@ -82,6 +82,10 @@ final class TallyClient {
         return hedge.call(nearest.tallies(List.of(ask.part()), ask.epoch()), TallyCalls.SCAN, _ -> ask, withScans);
     }
 
+    TallyCalls.Scanned days(TallyCalls.AskScan ask) {
+        return hedge.call(nearest.tallies(List.of(ask.part()), ask.epoch()), TallyCalls.DAYS, _ -> ask, withScans);
+    }
+
     TallyCalls.Scanned changes(TallyCalls.AskChanges ask) {
         List<Hedge.Target> targets =
                 nearest.tallies(List.of(ask.scan().part()), ask.scan().epoch());

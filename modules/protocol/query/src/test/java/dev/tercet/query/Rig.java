@@ -108,7 +108,7 @@ final class Rig implements AutoCloseable {
                 .forEach(
                         part -> feeds.offer(platform.scope(), FeedId.credits(part), graph(platform, membership, part)));
         membership.start();
-        new Tallies(platform, membership, feeds).start();
+        new Tallies(platform, membership, feeds, _ -> {}).start();
         if (node.equals("a-1")) {
             platform.scope().spawn("publisher", () -> publish(platform, membership));
         }

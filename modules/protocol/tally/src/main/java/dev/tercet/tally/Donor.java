@@ -5,6 +5,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ final class Donor {
     private final Scheduler scheduler;
     private final Disk disk;
     private final long longestPauseMillis;
+    private final int copyBytes;
     private final Identity identity;
     private final Leftovers leftovers;
     private final Supplier<Optional<Session>> session;
@@ -24,6 +26,7 @@ final class Donor {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.longestPauseMillis = platform.tuning().tally().callTimeoutMillis / 3;
+        this.copyBytes = platform.tuning().tally().copyBytes;
         this.identity = identity;
         this.leftovers = leftovers;
         this.session = session;
@@ -48,22 +51,38 @@ final class Donor {
     }
 
     void sendSection(ReplicaCopy.AskSection ask, Consumer<ReplicaCopy.Piece> out) {
-        Consumer<byte[]> pieces = bytes -> {
-            out.accept(new ReplicaCopy.Piece(bytes, 0));
-            if (ask.bytesPerMilli() > 0) {
-                scheduler.sleep(Math.min(bytes.length / ask.bytesPerMilli(), longestPauseMillis));
-            }
-        };
+        Consumer<byte[]> pieces = paced(ask.bytesPerMilli(), out);
         long ended = ask.section().ended();
         if (ask.isLive()) {
-            ended = session.get()
-                    .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, identity.folder() + " is loading"))
-                    .sendSection(ask.section().shard(), pieces);
+            ended = running().sendSection(ask.section().shard(), pieces);
         } else {
             leftovers.send(ask.section(), pieces);
         }
         // Only now, so that the receiver keeps nothing from a replica that turned out to be damaged or to disagree.
         out.accept(new ReplicaCopy.Piece(new byte[0], ended));
+    }
+
+    void sendDayFile(ReplicaCopy.AskDayFile ask, Consumer<ReplicaCopy.Piece> out) {
+        Consumer<byte[]> pieces = paced(ask.bytesPerMilli(), out);
+        byte[] rows = running().dayFile(ask.file());
+        for (int from = 0; from < rows.length; from += copyBytes) {
+            pieces.accept(Arrays.copyOfRange(rows, from, Math.min(rows.length, from + copyBytes)));
+        }
+        out.accept(new ReplicaCopy.Piece(new byte[0], 0));
+    }
+
+    private Session running() {
+        return session.get()
+                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, identity.folder() + " is loading"));
+    }
+
+    private Consumer<byte[]> paced(long bytesPerMilli, Consumer<ReplicaCopy.Piece> out) {
+        return bytes -> {
+            out.accept(new ReplicaCopy.Piece(bytes, 0));
+            if (bytesPerMilli > 0) {
+                scheduler.sleep(Math.min(bytes.length / bytesPerMilli, longestPauseMillis));
+            }
+        };
     }
 
     private ReplicaCopy.Tail tail(long after) {

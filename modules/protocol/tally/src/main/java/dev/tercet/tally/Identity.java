@@ -32,6 +32,14 @@ record Identity(Part part, String folder, long seed, long origin, Settings setti
         return folder + "/history";
     }
 
+    String dayFolder() {
+        return folder + "/days";
+    }
+
+    String dayPath(String file) {
+        return dayFolder() + "/" + file;
+    }
+
     Retention retention(long watermark) {
         return new Retention(settings, settings.stampOf(watermark));
     }

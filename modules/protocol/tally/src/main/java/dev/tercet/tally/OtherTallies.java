@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.From;
@@ -13,14 +14,17 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
+import java.io.ByteArrayOutputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,6 +39,7 @@ final class OtherTallies {
     private final Peers peers;
     private final Network network;
     private final CopyThrottle throttle;
+    private final Consumer<UnaryOperator<ClusterRecord>> editor;
     private final Identity identity;
     private final Part part;
     private final long timeoutMillis;
@@ -45,12 +50,14 @@ final class OtherTallies {
             Peers peers,
             Network network,
             CopyThrottle throttle,
+            Consumer<UnaryOperator<ClusterRecord>> editor,
             Identity identity) {
         this.scheduler = platform.scheduler();
         this.state = state;
         this.peers = peers;
         this.network = network;
         this.throttle = throttle;
+        this.editor = editor;
         this.identity = identity;
         this.part = identity.part();
         this.timeoutMillis = platform.tuning().tally().callTimeoutMillis;
@@ -182,10 +189,51 @@ final class OtherTallies {
 
     /** Returns the epoch at which the section ended, or nothing if not all of it came. */
     OptionalLong section(CopyPlan.Offer offer, Consumer<byte[]> receiver) {
-        int site = throttle.siteOf(offer.node());
+        return pieces(
+                offer.node(),
+                ReplicaCopy.SECTION,
+                pace -> new ReplicaCopy.AskSection(part, offer.section(), offer.isLive(), pace),
+                receiver);
+    }
+
+    /** The part's other replicas, nearest first, alive or not. */
+    List<String> allOthers() {
+        return state.record().replicas(part).stream()
+                .filter(node -> !node.equals(state.self()))
+                .sorted(Comparator.comparingDouble(this::distance))
+                .toList();
+    }
+
+    Optional<ReplicaCopy.DayOffer> dayOffer(String node) {
+        return peers.isAlive(node) ? call(node, ReplicaCopy.DAY_OFFER, part) : Optional.empty();
+    }
+
+    /** No bytes if the node lacks the file, and nothing if it has not said. */
+    Optional<byte[]> dayFile(String node, DayFile file) {
+        ByteArrayOutputStream rows = new ByteArrayOutputStream();
+        return pieces(
+                                node,
+                                ReplicaCopy.DAY_FILE,
+                                pace -> new ReplicaCopy.AskDayFile(part, file, pace),
+                                rows::writeBytes)
+                        .isPresent()
+                ? Optional.of(rows.toByteArray())
+                : Optional.empty();
+    }
+
+    /** Makes the whole cluster's days begin at this stamp, unless they begin later. */
+    void beginDaysAt(long stamp) {
+        editor.accept(record -> record.daysBegin().orElse(Long.MAX_VALUE) >= stamp
+                ? record
+                : record.with(record.layout()).andDaysFrom(stamp));
+    }
+
+    /** @param askAtPace is given the sender's bytes a millisecond, or 0 */
+    private <Q> OptionalLong pieces(
+            String node, Rpc<Q, ReplicaCopy.Piece> rpc, LongFunction<Q> askAtPace, Consumer<byte[]> receiver) {
+        int site = throttle.siteOf(node);
         long pace = isFilling() && site != state.site() ? throttle.steadyBytesPerMilli(site, part) : 0;
-        var ask = new ReplicaCopy.AskSection(part, offer.section(), offer.isLive(), pace);
-        return stream(offer.node(), ReplicaCopy.SECTION, ask, timeoutMillis, piece -> piece.bytes().length, piece -> {
+        return stream(node, rpc, askAtPace.apply(pace), timeoutMillis, piece -> piece.bytes().length, piece -> {
                     if (pace > 0) {
                         throttle.charge(site, part, piece.bytes().length);
                     }

@@ -121,12 +121,22 @@ final class Ranker {
 
     /** Like {@link #top}, but by {@link Score#DENSITY}, which is what each rank holds in place of the triangles closed. */
     List<Rank> densest(long length, int limit, long epoch) {
+        return once(length, limit, epoch, Score.DENSITY, Prefix.ANY);
+    }
+
+    /** Like {@link #top}, among the numbers with a prefix. */
+    List<Rank> topOf(Prefix prefix, long length, int limit, long epoch) {
+        return once(length, limit, epoch, Score.CLOSED, prefix);
+    }
+
+    /** A ranking that is not kept for other callers. */
+    private List<Rank> once(long length, int limit, long epoch, Score score, Prefix prefix) {
         List<Long> epochs = List.of(epoch);
         requireWindow(length, epochs);
         Read read = budget.begin(timeoutMillis);
         return sliding(length).answer(read, () -> {
             read.await(released, () -> isFree(nearest(length, epoch)));
-            return slideAndRank(use(length, epochs), epochs, Score.DENSITY, limit)
+            return slideAndRank(use(length, epochs), epochs, score, prefix, limit)
                     .firstEntry()
                     .getValue()
                     .ranks();
@@ -207,17 +217,18 @@ final class Ranker {
     }
 
     private void rank(View view, List<Long> epochs, int depth) {
-        view.rankings.putAll(slideAndRank(view, epochs, Score.CLOSED, depth));
+        view.rankings.putAll(slideAndRank(view, epochs, Score.CLOSED, Prefix.ANY, depth));
     }
 
-    private SequencedMap<Long, Ranking> slideAndRank(View view, List<Long> epochs, Score score, int depth) {
+    private SequencedMap<Long, Ranking> slideAndRank(
+            View view, List<Long> epochs, Score score, Prefix prefix, int depth) {
         long oldest = Math.min(view.since, Math.max(origin, epochs.getFirst() - view.length));
         view.busy = true;
         view.through = epochs.getLast();
         try {
             SequencedMap<Long, Ranking> found = store.log().reading(oldest, span -> {
                 Lookup.requireHistory(span, oldest);
-                return rankEach(view, span, epochs, score, depth);
+                return rankEach(view, span, epochs, score, prefix, depth);
             });
             view.since = view.window.since();
             return found;
@@ -230,14 +241,15 @@ final class Ranker {
         }
     }
 
-    private SequencedMap<Long, Ranking> rankEach(View view, Span span, List<Long> epochs, Score score, int depth) {
+    private SequencedMap<Long, Ranking> rankEach(
+            View view, Span span, List<Long> epochs, Score score, Prefix prefix, int depth) {
         SequencedMap<Long, Ranking> found = new TreeMap<>();
         List<Read.Job> jobs = new ArrayList<>();
         for (long epoch : epochs) {
             long since = Math.max(origin, epoch - view.length);
             jobs.addAll(view.window.slide(span, since, Math.max(origin, epoch)));
             jobs.add(_ -> {
-                found.put(epoch, new Ranking(depth, view.window.top(since, score, depth)));
+                found.put(epoch, new Ranking(depth, view.window.top(since, score, prefix, depth)));
                 return (long) depth * RANK_COST_BYTES;
             });
         }

@@ -3,6 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls by which one tally catches up from another, or repairs itself. All replicas of a part give a subscriber the
@@ -51,6 +52,17 @@ final class ReplicaCopy {
     /** {@link Interval}s as they are stored, with their checksums. */
     record History(byte[] bytes) {}
 
+    /**
+     * @param list the sender's, whether or not it has all its files
+     * @param neededThrough see {@link Days#neededThrough}
+     */
+    record DayOffer(@Nullable DayList list, long neededThrough, boolean isWhole) {}
+
+    /** The file comes in pieces, as a section does. It has none if the sender lacks it. */
+    record AskDayFile(Part part, DayFile file, long bytesPerMilli) {}
+
+    static final Rpc<Part, DayOffer> DAY_OFFER = new Rpc<>("tally.day-offer", Part.class, DayOffer.class);
+    static final Rpc<AskDayFile, Piece> DAY_FILE = new Rpc<>("tally.day-file", AskDayFile.class, Piece.class);
     static final Rpc<AskEntries, Tail> ENTRIES = new Rpc<>("tally.entries", AskEntries.class, Tail.class);
     static final Rpc<AskToFollow, Tail> FOLLOW = new Rpc<>("tally.follow", AskToFollow.class, Tail.class);
     static final Rpc<AskSection, Piece> SECTION = new Rpc<>("tally.section", AskSection.class, Piece.class);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The erasures that were done within one {@link WindowShard}'s epochs. An erased subscriber's surge starts again, so each
@@ -45,6 +46,10 @@ final class Restarts {
                 erased.clear(id);
             }
         }
+    }
+
+    IntStream erased() {
+        return erased.stream();
     }
 
     /** How much of all that the subscriber has closed in the window counts. */

@@ -12,6 +12,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
 import dev.tercet.platform.tuning.TallyTuning;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ final class Session {
     private final FullDisk fullDisk;
     private final Identity identity;
     private final Store store;
+    private final Days days;
     private final Follower follower;
     private final OtherTallies others;
     private final LongSupplier watermark;
@@ -43,6 +45,9 @@ final class Session {
     private final Ranker ranker;
     private final TableScan tableScan;
     private final ChangeScan changeScan;
+    private final DayRanker dayRanker;
+    private final DayScan dayScan;
+    private final DayScrub dayScrub;
     private final TableScrub tableScrub;
     private final HistoryScrub historyScrub;
     private final Scrubber.Item scrubbed;
@@ -54,6 +59,7 @@ final class Session {
     Session(
             Platform platform,
             Store store,
+            Days days,
             Follower follower,
             OtherTallies others,
             Scrubber scrubber,
@@ -65,6 +71,7 @@ final class Session {
         this.fullDisk = new FullDisk(platform);
         this.identity = store.identity();
         this.store = store;
+        this.days = days;
         this.follower = follower;
         this.others = others;
         this.watermark = () -> others.progress().watermark();
@@ -73,6 +80,9 @@ final class Session {
         ranker = new Ranker(platform, budget, store);
         tableScan = new TableScan(platform, budget, store);
         changeScan = new ChangeScan(platform, budget, store);
+        dayRanker = new DayRanker(platform, budget, store, days);
+        dayScan = new DayScan(platform, budget, store, days);
+        dayScrub = new DayScrub(platform, identity, days, others);
         tableScrub = new TableScrub(platform, store, others);
         historyScrub = new HistoryScrub(store, others, () -> identity.retention(watermark.getAsLong()), counters);
         scrubbed = scrubber.register(scope, identity.folder(), this::scrub);
@@ -85,7 +95,8 @@ final class Session {
             requireIntactTable();
             store.sync();
         });
-        repeat("upkeep", new Upkeep(store, this::watermarkForTrimming, others::oldestExported)::run);
+        repeat("upkeep", new Upkeep(store, this::watermarkForTrimming, others::oldestExported, days::heldAfter)::run);
+        repeat("days", this::keepDays);
         repeat("surges", this::slideWindows);
         return scheduler.await(outcome);
     }
@@ -95,7 +106,7 @@ final class Session {
     }
 
     long purgedThrough() {
-        return scheduler.await(scope.async(store::purgedThrough));
+        return Math.min(scheduler.await(scope.async(store::purgedThrough)), days.purgedThrough());
     }
 
     /** Fails with NOT_READY if its history does not go back that far. */
@@ -138,6 +149,42 @@ final class Session {
                     ask.byDensity()
                             ? List.of(ranker.densest(ask.length(), ask.limit(), epochs.getFirst()))
                             : ranker.top(ask.length(), ask.limit(), epochs));
+        });
+    }
+
+    TallyCalls.Surges ranks(TallyCalls.AskRanks ask) {
+        return query(() -> {
+            awaitApplied(TallyCalls.Epochs.all(List.of(ask.epoch())));
+            long length = ask.epoch() - identity.settings().epochAt(ask.since());
+            return new TallyCalls.Surges(List.of(
+                    ask.isOfDays()
+                            ? dayRanker.top(ask)
+                            : ranker.topOf(new Prefix(ask.prefix()), length, ask.limit(), ask.epoch())));
+        });
+    }
+
+    TallyCalls.Scanned days(TallyCalls.AskScan ask) {
+        return query(() -> {
+            awaitApplied(TallyCalls.Epochs.all(List.of(ask.epoch())));
+            return dayScan.page(ask);
+        });
+    }
+
+    ReplicaCopy.DayOffer dayOffer() {
+        return serve(scope, dayScrub::offer);
+    }
+
+    /** No bytes unless it is here and intact. */
+    byte[] dayFile(DayFile file) {
+        return serve(scope, () -> {
+            Optional<byte[]> rows = days.intact(file);
+            if (rows.isEmpty()
+                    && !days.hasDamage()
+                    && days.isInStep()
+                    && days.present().orElseThrow().files().contains(file)) {
+                scrubbed.damaged("the file of a day is damaged");
+            }
+            return rows.orElse(new byte[0]);
         });
     }
 
@@ -299,10 +346,39 @@ final class Session {
         return reply;
     }
 
+    /** Damage that one kind of file still has must not keep the others from being repaired. */
     private void scrub(LongConsumer throttle) {
-        tableScrub.run(throttle, scrubbed::damaged);
+        List<TercetException> failures = new ArrayList<>();
+        Consumer<Runnable> attempt = check -> {
+            try {
+                check.run();
+            } catch (TercetException e) {
+                failures.add(e);
+            }
+        };
+        attempt.accept(() -> tableScrub.run(throttle, scrubbed::damaged));
+        days.noteUnreadable(tableScrub.lastDamagedThrough(days.due(watermark.getAsLong())));
+        attempt.accept(() -> dayScrub.run(throttle, scrubbed::damaged));
         if (identity.keepsGlobalHistory()) {
-            historyScrub.run(throttle, scrubbed::damaged);
+            attempt.accept(() -> historyScrub.run(throttle, scrubbed::damaged));
+        }
+        if (!failures.isEmpty()) {
+            throw failures.getFirst();
+        }
+    }
+
+    private void keepDays() {
+        dayRanker.forgetIfIdle();
+        if (days.areKept() && !days.isInStep()) {
+            scrubbed.checkAgain("it lacks some of its days");
+        }
+        try {
+            days.keepUp(watermark.getAsLong(), others.oldestExported());
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            reportIfDamage(e);
         }
     }
 

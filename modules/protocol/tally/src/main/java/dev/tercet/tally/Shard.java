@@ -5,7 +5,6 @@ import dev.tercet.model.offheap.Prefetch;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -60,7 +59,7 @@ final class Shard {
      * @return no bytes if the block would have no row
      */
     byte[] add(long epoch, Rows credits, Columns columns) {
-        int[] erased = addRowsOfErased(credits);
+        credits.erased.forEach(number -> credits.add(number, 0, 0, 0));
         if (credits.size == 0) {
             return new byte[0];
         }
@@ -75,6 +74,7 @@ final class Shard {
             columns.backs[row] &= isOld;
             next += (int) isOld + 1;
         }
+        int[] erased = credits.erased.stream().mapToInt(this::find).toArray();
         return Block.encode(columns, idsBefore, newcomers, erased);
     }
 
@@ -164,14 +164,6 @@ final class Shard {
             vacate(id);
         }
         return Long.MAX_VALUE;
-    }
-
-    /** Returns their ids. Whoever is not in the table has closed nothing in any window, and is kept out of it. */
-    private int[] addRowsOfErased(Rows credits) {
-        List<Long> known =
-                credits.erased.stream().filter(number -> find(number) >= 0).toList();
-        known.forEach(number -> credits.add(number, 0, 0, 0));
-        return known.stream().mapToInt(this::find).toArray();
     }
 
     /** Fills in the ids that are missing: the free ones, in the order of the numbers. Returns those numbers. */

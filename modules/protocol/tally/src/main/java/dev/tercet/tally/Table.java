@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,6 +76,17 @@ final class Table implements AutoCloseable {
         List<Pool> more = Stream.generate(() -> new Pool(share)).limit(GROUPS).toList();
         pools.addAll(more);
         return more;
+    }
+
+    /** Lends the work a pool of its own. Called by a task. */
+    <T> T withPool(Function<Pool, T> work) {
+        Pool memory = new Pool(share);
+        pools.add(memory);
+        try {
+            return work.apply(memory);
+        } finally {
+            free(List.of(memory));
+        }
     }
 
     void free(List<Pool> unused) {
@@ -245,9 +257,10 @@ final class Table implements AutoCloseable {
         }
 
         @Override
-        public void erased(long subscriber) {
+        public void erased(long subscriber, boolean hasDays) {
             Rows rows = rowsOf(subscriber);
-            if (rows != null) {
+            // One who is not in the table has closed nothing in any window, but the days may still have it.
+            if (rows != null && (hasDays || shards[shardOf(subscriber)].find(subscriber) >= 0)) {
                 rows.erased.add(subscriber);
             }
         }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -51,6 +52,11 @@ final class TableScrub {
 
     boolean isDamaged(Stored stored) {
         return damagedEntries.contains(stored.epoch());
+    }
+
+    /** The epoch of the last entry through this one that is known to be damaged, or 0. */
+    long lastDamagedThrough(long epoch) {
+        return Objects.requireNonNullElse(damagedEntries.floor(epoch), 0L);
     }
 
     /** Fails with CORRUPT if damage remains. */

@@ -11,16 +11,22 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Runs a {@link Replica} for each tally that this node hosts, and routes calls to them. */
 public final class Tallies {
     private final Platform platform;
     private final Membership membership;
     private final Feeds feeds;
+    private final Consumer<UnaryOperator<ClusterRecord>> editor;
     private final MemoryShare share;
     private final HostedParts<Replica> replicas;
 
-    public Tallies(Platform platform, Membership membership, Feeds feeds) {
+    /** @param editor makes a change to the cluster's record in the registry */
+    public Tallies(
+            Platform platform, Membership membership, Feeds feeds, Consumer<UnaryOperator<ClusterRecord>> editor) {
+        this.editor = editor;
         this.platform = platform;
         this.membership = membership;
         this.feeds = feeds;
@@ -36,6 +42,11 @@ public final class Tallies {
         network.serve(TallyCalls.SURGES, ask -> session(ask.part()).surges(ask));
         network.serve(TallyCalls.SCAN, ask -> session(ask.part()).scan(ask));
         network.serve(TallyCalls.CHANGES, ask -> session(ask.scan().part()).changes(ask));
+        network.serve(TallyCalls.RANKS, ask -> session(ask.part()).ranks(ask));
+        network.serve(TallyCalls.DAYS, ask -> session(ask.part()).days(ask));
+        network.serve(ReplicaCopy.DAY_OFFER, part -> session(part).dayOffer());
+        network.serveStream(
+                ReplicaCopy.DAY_FILE, (ask, out) -> donor(ask.part()).sendDayFile(ask, out));
         network.serveStream(ReplicaCopy.ENTRIES, (ask, out) -> donor(ask.part()).sendEntries(ask, out));
         network.serveStream(
                 ReplicaCopy.FOLLOW, (ask, out) -> session(ask.part()).lead(ask, out));
@@ -73,8 +84,10 @@ public final class Tallies {
         ClusterRecord record = state.record();
         Identity identity = Identity.of(record, part, folder);
         OtherTallies others = new OtherTallies(
-                platform, state, membership.peers(), membership.network(), membership.copyThrottle(), identity);
+                platform, state, membership.peers(), membership.network(), membership.copyThrottle(), editor, identity);
         return new Replica(platform, share, identity, others, scope, (store, serving) -> {
+            Days days = new Days(platform, store, () -> state.record().daysBegin(), record.firstEpoch());
+            days.load();
             Follower follower = new Follower(
                     platform,
                     feeds,
@@ -83,7 +96,7 @@ public final class Tallies {
                     serving,
                     epoch -> membership.reporter().noteTallied(part, epoch));
             return new Session(
-                    platform, store, follower, others, membership.scrubber(), membership.readBudget(), serving);
+                    platform, store, days, follower, others, membership.scrubber(), membership.readBudget(), serving);
         });
     }
 }

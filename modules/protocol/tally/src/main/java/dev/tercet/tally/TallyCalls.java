@@ -49,6 +49,19 @@ public final class TallyCalls {
 
     public record Surges(List<List<Rank>> byEpoch) {}
 
+    /**
+     * For one ranking of closings, from format 11 on.
+     *
+     * @param since the stamp after which its window begins
+     * @param isOfDays it is then one of a {@link DayWindow}, and those who have no contact at the epoch are left out
+     * @param prefix the digits with which the numbers begin, or 0
+     */
+    public record AskRanks(Part part, long epoch, long since, boolean isOfDays, long prefix, int limit) {
+        public AskRanks of(Part other, int depth) {
+            return new AskRanks(other, epoch, since, isOfDays, prefix, depth);
+        }
+    }
+
     /** For the subscribers from an id of a shard on. All replicas give a subscriber the same id. */
     public record AskScan(Part part, long epoch, long shard, long id, int limit) {}
 
@@ -62,6 +75,11 @@ public final class TallyCalls {
     public record Scanned(long[] rows, long @Nullable [] next) {}
 
     public static final Rpc<AskScan, Scanned> SCAN = new Rpc<>("tally.scan", AskScan.class, Scanned.class);
+
+    /** Its position and rows are as {@link DayScan} says. */
+    public static final Rpc<AskScan, Scanned> DAYS = new Rpc<>("tally.days", AskScan.class, Scanned.class);
+
+    public static final Rpc<AskRanks, Surges> RANKS = new Rpc<>("tally.ranks", AskRanks.class, Surges.class);
     public static final Rpc<AskChanges, Scanned> CHANGES = new Rpc<>("tally.changes", AskChanges.class, Scanned.class);
     public static final Rpc<AskGlobal, Global> GLOBAL = new Rpc<>("tally.global", AskGlobal.class, Global.class);
     public static final Rpc<AskSubscribers, Subscribers> SUBSCRIBERS =

@@ -15,8 +15,11 @@ final class Upkeep {
     private final Store store;
     private final LongSupplier watermark;
     private final LongSupplier oldestExported;
+    private final LongSupplier folded;
 
-    Upkeep(Store store, LongSupplier watermark, LongSupplier oldestExported) {
+    /** @param folded the entries after this epoch are still needed for the {@link Days} */
+    Upkeep(Store store, LongSupplier watermark, LongSupplier oldestExported, LongSupplier folded) {
+        this.folded = folded;
         this.oldestExported = oldestExported;
         this.identity = store.identity();
         this.store = store;
@@ -28,7 +31,7 @@ final class Upkeep {
         long horizon =
                 watermark.getAsLong() - history - Math.min(history, identity.epochs(store.tuning().historySlackMillis));
         horizon = Math.min(horizon, oldestExported.getAsLong() - 1);
-        store.trim(horizon, identity.retention(watermark.getAsLong()));
+        store.trim(Math.min(horizon, folded.getAsLong()), identity.retention(watermark.getAsLong()));
         if (isSnapshotDue(horizon)) {
             store.takeSnapshot();
         }

@@ -3,7 +3,10 @@ package dev.tercet.tally;
 import dev.tercet.platform.Read;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The triangles that every subscriber closed in the epochs (since, through]. It slides either way, at the cost of the
@@ -53,15 +56,44 @@ final class Window implements AutoCloseable {
     }
 
     /** @param start the window's, once the jobs so far are done */
-    List<Rank> top(long start, Score score, int limit) {
+    List<Rank> top(long start, Score score, Prefix prefix, int limit) {
         Leaders leaders = new Leaders(
                 limit,
                 (shard, id, points) ->
                         new Rank(table.shard(shard).owner(id, start), points, shards[shard].restart(id)));
         for (int shard = 0; shard < Table.SHARDS; shard++) {
-            shards[shard].offer(shard, table.shard(shard).records(), score, leaders);
+            Shard owners = table.shard(shard);
+            shards[shard].offer(
+                    shard,
+                    (id, closed) -> prefix.isAny() || prefix.matches(owners.owner(id, start))
+                            ? score.of(closed, owners.records(), id)
+                            : 0,
+                    leaders);
         }
         return leaders.best();
+    }
+
+    /** What one subscriber has closed since its last erasure. The table must be {@linkplain Store#settled settled}. */
+    long counted(long number, long start) {
+        int index = table.shardOf(number);
+        Shard shard = table.shard(index);
+        return IntStream.concat(
+                        IntStream.of(shard.find(number)),
+                        shard.tombstones().of(number, start).stream().mapToInt(Tombstones.Tombstone::id))
+                .distinct()
+                .filter(id -> id >= 0 && shard.owner(id, start) == number)
+                .mapToLong(shards[index]::counted)
+                .sum();
+    }
+
+    /** The numbers whose erasure was done in the window. */
+    Set<Long> erased(long start) {
+        Set<Long> numbers = new HashSet<>();
+        for (int shard = 0; shard < Table.SHARDS; shard++) {
+            Shard owners = table.shard(shard);
+            shards[shard].erased().forEach(id -> numbers.add(owners.owner(id, start)));
+        }
+        return numbers;
     }
 
     /** Called by a task. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * How many triangles each subscriber of one shard closed in a window: two bytes by id, and a map for the few that need
@@ -13,6 +14,11 @@ import java.util.Objects;
 final class WindowShard {
     private static final char LARGE = Character.MAX_VALUE;
     private static final int PAGE_BITS = 7;
+
+    /** They never exceed the triangles closed. */
+    interface Points {
+        long of(int id, long closed);
+    }
 
     private final Map<Integer, Long> large = new HashMap<>();
     private final Restarts restarts = new Restarts();
@@ -63,16 +69,16 @@ final class WindowShard {
     }
 
     /** @param index of this shard */
-    void offer(int index, Records records, Score score, Leaders leaders) {
+    void offer(int index, Points score, Leaders leaders) {
         for (int page = 0; page < ceilings.length; page++) {
             if (ceilings[page] >= leaders.needed()) {
-                ceilings[page] = offerPage(page, index, records, score, leaders);
+                ceilings[page] = offerPage(page, index, score, leaders);
             }
         }
     }
 
     /** Returns the page's highest count. */
-    private long offerPage(int page, int index, Records records, Score score, Leaders leaders) {
+    private long offerPage(int page, int index, Points score, Leaders leaders) {
         int highest = 0;
         long highestLarge = 0;
         int bar = (int) Math.min(leaders.needed(), LARGE);
@@ -82,13 +88,35 @@ final class WindowShard {
             if (count >= bar) {
                 long closed = closed(id);
                 highestLarge = Math.max(highestLarge, closed);
-                long points = score.of(restarts.counted(id, closed), records, id);
+                long points = score.of(id, restarts.counted(id, closed));
                 if (points >= leaders.needed()) {
                     leaders.offer(index, id, points);
                 }
             }
         }
         return Math.max(highest, highestLarge);
+    }
+
+    /** No later id has closed anything. */
+    int ids() {
+        return ceilings.length << PAGE_BITS;
+    }
+
+    /** What the subscriber has closed since its last erasure. */
+    long counted(int id) {
+        return id < ids() ? restarts.counted(id, closed(id)) : 0;
+    }
+
+    /** The ids of those whose erasure was done in the window. */
+    IntStream erased() {
+        return restarts.erased();
+    }
+
+    /** For one whose pool lasts longer than it does. */
+    void free() {
+        if (small.byteSize() > 0) {
+            memory.free(small);
+        }
     }
 
     /** As in a {@link Rank}. */
@@ -115,11 +143,10 @@ final class WindowShard {
     private void reserve(int ids) {
         if (ids > (long) ceilings.length << PAGE_BITS) {
             int pages = ((ids + ids / 8) >>> PAGE_BITS) + 1;
-            Cells old = small;
-            small = memory.allocate((long) Character.BYTES * pages << PAGE_BITS).copyFrom(old);
-            if (old.byteSize() > 0) {
-                memory.free(old);
-            }
+            Cells larger =
+                    memory.allocate((long) Character.BYTES * pages << PAGE_BITS).copyFrom(small);
+            free();
+            small = larger;
             ceilings = Arrays.copyOf(ceilings, pages);
         }
     }

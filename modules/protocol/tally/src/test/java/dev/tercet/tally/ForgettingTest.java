@@ -33,7 +33,7 @@ class ForgettingTest {
     private final Machine machine = world.machine("a-1");
     private final Store store = OneTally.store(machine.boot(), IDENTITY);
     private long watermark;
-    private final Upkeep upkeep = new Upkeep(store, () -> watermark, () -> Long.MAX_VALUE);
+    private final Upkeep upkeep = new Upkeep(store, () -> watermark, () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
 
     @AfterEach
     void close() {

@@ -36,4 +36,9 @@ final class OneTally {
         return CODEC.split(depart ? Credits.NONE : credits, depart ? credits : Credits.NONE, erased)
                 .getFirst();
     }
+
+    /** The same as a tally gets them from format 11 on. */
+    static byte[] sum(Credits credits, List<Long> erased) {
+        return CODEC.sum(List.of(encode(credits, erased)));
+    }
 }

@@ -79,7 +79,8 @@ final class AnswerEndpoints {
                 route("/v1/changes", search(this::changes), Role.SERVICE).taking("since", "limit", "cursor"),
                 export(ExportTable.SUBSCRIBERS, Role.SERVICE),
                 export(ExportTable.EDGES, Role.SERVICE).taking("dates"),
-                export(ExportTable.AGES));
+                export(ExportTable.AGES),
+                export(ExportTable.DAYS));
     }
 
     private Route route(String template, Question question) {

@@ -5,14 +5,21 @@ import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Homes;
+import dev.tercet.tally.FirstDays;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +44,12 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
 
     /** For each part of the backup, the subscribers whose tallies these nodes keep. */
     private final List<Spool> counts = new ArrayList<>();
+
+    /** The same subscribers' closings, by the day since 1970. */
+    private final Map<Long, Spool> days = new ConcurrentHashMap<>();
+
+    /** From each part that has days. */
+    private final Queue<Long> daysBegin = new ConcurrentLinkedQueue<>();
 
     private final @Nullable Spool[] byShard;
 
@@ -102,6 +115,17 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
         }
     }
 
+    /** A worker that began before the cluster kept days has left them out of its parts. There are none then. */
+    @Override
+    public Optional<Days> days() {
+        Map<Long, Consumer<FirstDays.Sink>> closings = new TreeMap<>();
+        days.forEach((day, spool) ->
+                closings.put(day, sink -> spool.runs().getFirst().forEach(sink::add)));
+        return daysBegin.size() < backup.parts()
+                ? Optional.empty()
+                : Optional.of(new Days(Collections.max(daysBegin), closings));
+    }
+
     @Override
     public void entries(Sharding sharding, int shard, EntrySink sink) {
         try (Sorter sorter = new Sorter(scratch)) {
@@ -122,6 +146,7 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
     @Override
     public void close() {
         counts.forEach(Spool::close);
+        days.values().forEach(Spool::close);
         Arrays.stream(byShard).filter(Objects::nonNull).forEach(Spool::close);
     }
 
@@ -130,6 +155,10 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
         IntStream.range(0, backup.parts()).forEach(_ -> counts.add(new Spool(scratch)));
         LongPredicate isKept = founder.subscribers();
         backup.readCounts(progress, part -> (key, count) -> {
+            if (DayPairs.isOne(key)) {
+                keepDay(key, count, isKept);
+                return;
+            }
             if (isKept.test(key / 2)) {
                 counts.get(part).add(key, count);
             }
@@ -138,12 +167,24 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
             }
         });
         counts.forEach(Spool::endRun);
+        days.values().forEach(Spool::endRun);
         hubs = found.stream().mapToLong(hub -> hub).sorted().toArray();
         IntStream.range(0, classes.length).filter(group -> classes[group] != 0).forEach(group -> {
             for (long hub : hubs) {
                 keep(Excerpt.HUBS, group, hub, manifest.watermark(), Dates.NONE);
             }
         });
+    }
+
+    private void keepDay(long key, long value, LongPredicate isKept) {
+        if (key == DayPairs.BEGIN) {
+            daysBegin.add(value);
+        } else if (isKept.test(DayPairs.number(key))) {
+            Spool spool = days.computeIfAbsent(DayPairs.day(key, manifest.watermark()), _ -> new Spool(scratch));
+            synchronized (spool) {
+                spool.add(DayPairs.number(key), value);
+            }
+        }
     }
 
     /** Takes edges, and keeps their entries in those groups that want their class. */

@@ -214,7 +214,7 @@ public final class Backup {
             PairSink sink = sinkOfPart.apply(part);
             long[] sums = new long[2];
             read(Manifest.countsOf(part), progress, (key, count) -> {
-                sums[(int) (key & 1)] += count;
+                sums[(int) (key & 1)] += DayPairs.isOne(key) ? 0 : count;
                 sink.add(key, count);
             });
             contacts.add(sums[0]);

@@ -397,7 +397,7 @@ public final class BackupWorker implements AutoCloseable {
             watermark = Math.max(watermark, at);
             moveEach(open, at, windows, (part, reader) -> {
                 part.stored = null;
-                part.draft.close(reader, at, windows);
+                part.draft.close(reader, at, windows, format >= Manifest.NEWEST_CLUSTER_FORMAT);
                 progress.advance(1);
             });
         }
@@ -444,6 +444,7 @@ public final class BackupWorker implements AutoCloseable {
         // Any earlier, and they could name somebody who was erased before the watermark.
         source.addAlertsTo(writer, at);
         if (source.format() >= Manifest.NEWEST_CLUSTER_FORMAT) {
+            writer.allowDays();
             writer.addErasures(source::erasures);
         }
         // A command that has been run again meanwhile needs a later watermark, and this worker with it.

@@ -129,6 +129,11 @@ public final class BackupWriter {
         }
     }
 
+    /** Says that the parts may have days, which an earlier release must not take for counts. It must follow {@link #addBatches}. */
+    void allowDays() {
+        format = Manifest.FORMAT;
+    }
+
     Stored store(EdgeCode code, int part, int parts, PartRows rows) {
         try {
             return storeOn(

@@ -102,8 +102,8 @@ final class Draft {
         }
     }
 
-    /** Reads the last changes, and the subscribers. The watermark must not be before {@link #wholeAt}. */
-    void close(ShareReader reader, long watermark, Windows windows) {
+    /** Reads the last changes, the subscribers and any days. The watermark must not be before {@link #wholeAt}. */
+    void close(ShareReader reader, long watermark, Windows windows, boolean withDays) {
         whole.tailMap(watermark, false).clear();
         save(whole.lastEntry().getValue());
         read(reader, watermark, windows, _ -> {});
@@ -115,6 +115,13 @@ final class Draft {
                 folder.files().write(name("counts-" + pages++), DraftPage.ofSubscribers(page.rows(), cipher));
             }
         });
+        if (withDays) {
+            reader.read(ExportTable.DAYS, share(), watermark, Integer.MAX_VALUE, page -> {
+                if (page.rows().length > 0) {
+                    folder.files().write(name("counts-" + pages++), DraftPage.ofDays(page.rows(), cipher));
+                }
+            });
+        }
         closed = new Closed(watermark, state.pages, pages, sums);
     }
 

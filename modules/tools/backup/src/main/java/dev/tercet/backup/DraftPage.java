@@ -83,6 +83,16 @@ final class DraftPage {
         });
     }
 
+    /** @param rows of {@link ExportTable#DAYS} */
+    static byte[] ofDays(long[][] rows, DraftCipher cipher) {
+        return fileOf(cipher, blocks -> {
+            PairCodec.Writer pairs = new PairCodec.Writer(BLOCK_BYTES, 0, blocks);
+            sorted(Arrays.stream(rows).map(DayPairs::of).toArray(long[][]::new))
+                    .forEachOrdered(pair -> pairs.add(pair[0], pair[1]));
+            pairs.flush();
+        });
+    }
+
     /** @param code in which the edits are wanted. Its watermark is not before that of the page's own. */
     static Pairs edits(Path file, EdgeCode code, DraftCipher cipher) {
         Blocks blocks = new Blocks(file, cipher);

@@ -2,6 +2,10 @@ package dev.tercet.backup;
 
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Dates;
+import dev.tercet.tally.FirstDays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The graph with which a cluster is founded. Several threads may read it at once. */
 public interface FirstGraph {
@@ -19,6 +23,18 @@ public interface FirstGraph {
         default void add(long key, long neighbour, long lastSeen) {
             add(key, neighbour, lastSeen, Dates.NONE);
         }
+    }
+
+    /**
+     * What was closed before the cluster began.
+     *
+     * @param began the stamp after which the days have every closing
+     * @param closings by the day since 1970. Each gives its numbers to a sink.
+     */
+    record Days(long began, Map<Long, Consumer<FirstDays.Sink>> closings) {}
+
+    default Optional<Days> days() {
+        return Optional.empty();
     }
 
     long triangles();

@@ -18,6 +18,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.store.FirstFiles;
+import dev.tercet.tally.FirstDays;
 import dev.tercet.tally.FirstTally;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * topology, seed and graph, every machine can fill its own.
  */
 public final class Founder {
-    private final ClusterRecord record;
+    private ClusterRecord record;
     private final Homes homes;
     private FirstFiles files;
     private final Map<String, Disk> disks = new TreeMap<>();
@@ -142,6 +143,7 @@ public final class Founder {
 
     /** Uses all cores. Only once it has returned can the nodes found the cluster. */
     public void fill(FirstGraph graph, Progress progress) {
+        graph.days().ifPresent(days -> record = record.andDaysFrom(days.began()));
         List<Part> parts = parts();
         progress.begin("writing the data folders", (long) shards().size() + parts.size());
         shards().parallelStream().forEach(shard -> {
@@ -151,6 +153,7 @@ public final class Founder {
         parts.parallelStream().forEach(part -> {
             disksOf(part).forEach(disk -> files.startLog(part, disk));
             writeTally(graph, part);
+            graph.days().ifPresent(days -> writeDays(days, part));
             progress.advance(1);
         });
         disks.values().forEach(disk -> Founding.propose(disk, record));
@@ -178,11 +181,28 @@ public final class Founder {
     private void writeTally(FirstGraph graph, Part part) {
         FirstTally tally = new FirstTally(record, part);
         graph.subscribers((number, triangles, contacts) -> {
-            if (homes.of(number) == part.duty() && tallyOf(number).equals(part)) {
+            if (isOf(part, number)) {
                 tally.add(number, triangles, contacts);
             }
         });
         disksOf(part).forEach(disk -> tally.write(disk, graph.triangles(), graph.edges()));
+    }
+
+    private void writeDays(FirstGraph.Days days, Part part) {
+        FirstDays first = new FirstDays(record, part, disksOf(part));
+        days.closings()
+                .forEach((day, closings) -> first.add(
+                        day,
+                        sink -> closings.accept((number, closed) -> {
+                            if (isOf(part, number)) {
+                                sink.add(number, closed);
+                            }
+                        })));
+        first.finish();
+    }
+
+    private boolean isOf(Part part, long number) {
+        return homes.of(number) == part.duty() && tallyOf(number).equals(part);
     }
 
     private List<Part> partsWith(int shard) {

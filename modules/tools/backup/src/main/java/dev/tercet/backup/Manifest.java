@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the backup from which these files hold the difference; null if they hold everything
  * @param retentionS the cluster's setting. Unless it is 0, the edges have ages.
  * @param edgeTable of the first part: pairs in the {@link EdgeCode}
- * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles)
+ * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles); then any {@link DayPairs}
  * @param otherShares those two tables of every other part of the cluster, in order
  * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
  * @param batchFiles each an array of pieces of {@link SavedBatches} as JSON. They are whole too.
@@ -52,10 +52,10 @@ public record Manifest(
         @Nullable Long taken,
         @Nullable Long firstStamp,
         @Nullable Timetable timetable) {
-    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, 7 batches and live dates, and 8 the timetable and erasures. All are read. */
+    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, 7 batches and live dates, and 8 the timetable, erasures and days. All are read. */
     static final int FORMAT = 8;
 
-    /** Only a backup with a timetable or erasures has the newest format, which a release reads from this format of clusters on. */
+    /** Only backups of clusters from this format on have the newest format, since no earlier release reads it. */
     static final int NEWEST_CLUSTER_FORMAT = 11;
 
     static final int BATCHES_FORMAT = 7;

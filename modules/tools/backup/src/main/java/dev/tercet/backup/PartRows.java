@@ -29,7 +29,7 @@ record PartRows(EdgeCode code, List<Path> edgePages, List<Path> countPages, Draf
         for (Pairs all = edges(); all.next(); ) {
             sums = sums.plusEdge(code.smaller(all.first), code.larger(all.first, all.second), 1);
         }
-        for (Pairs all = counts(); all.next(); ) {
+        for (Pairs all = counts(); all.next() && !DayPairs.isOne(all.first); ) {
             boolean isContacts = all.first % 2 == 0;
             sums = sums.plusSubscriber(all.first / 2, isContacts ? 0 : all.second, isContacts ? all.second : 0);
         }

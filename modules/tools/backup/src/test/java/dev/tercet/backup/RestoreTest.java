@@ -129,6 +129,41 @@ class RestoreTest {
         assertExact();
     }
 
+    /** The second backup is an increment, and is restored into other parts. */
+    @Test
+    void surgesOverDaysGoOnAfterARestore() {
+        restoreAnew(7);
+        ingest(graph.grow(300));
+        backUpWithAges(_ -> {});
+        world.machines().forEach(Machine::losePower);
+        world.runFor(2 * 86_400_000);
+        startAll();
+        ingest(graph.grow(300));
+        Function<Integer, Answers.Surges> ofDays = days -> ask(answers -> answers.surges(days * 86_400, 1_000, moment));
+        List<Answers.Surges> before = List.of(ofDays.apply(1), ofDays.apply(7));
+        assertThat(before.getFirst().subscribers())
+                .isNotEmpty()
+                .isNotEqualTo(before.getLast().subscribers());
+        assertThat(backUpWithAges(_ -> {}).previous()).isNotNull();
+
+        topology = topology.with(topology.settings().withParts(3, 1));
+        restoreAnew(8);
+        assertThat(List.of(ofDays.apply(1), ofDays.apply(7)))
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("watermark")
+                .isEqualTo(before);
+
+        long number = before.getLast().subscribers().getFirst().subscriber();
+        long trianglesBefore = graph.triangles(number);
+        ingest(graph.grow(300));
+        world.runFor(3_000 * HISTORY_S);
+        assertThat(ofDays.apply(7).subscribers())
+                .contains(new Answers.Surge(
+                        number,
+                        before.getLast().subscribers().getFirst().closed()
+                                + graph.triangles(number)
+                                - trianglesBefore));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 86_400})
     void theOldClustersWatermarksAndCursorsAreGoneAfterARestore(int retentionS) {

@@ -73,6 +73,9 @@ final class ExportCommand implements Callable<Void> {
         if (withDates && table != ExportTable.EDGES) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "--dates is for edges");
         }
+        if (table == ExportTable.DAYS) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "only a backup reads days; try `tercet surges`");
+        }
         TableFile.Format format = TableFile.Format.of(out);
         Path folder = out.toAbsolutePath().resolveSibling("");
         if (!Files.isDirectory(folder)) {

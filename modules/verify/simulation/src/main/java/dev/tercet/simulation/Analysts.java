@@ -2,11 +2,13 @@ package dev.tercet.simulation;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.Scope;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -21,6 +23,7 @@ final class Analysts {
 
     private final Cluster cluster;
     private final Traffic traffic;
+    private OptionalLong daysBegan = OptionalLong.empty();
     private final History history;
     private final Scope scope;
 
@@ -113,7 +116,7 @@ final class Analysts {
             case 0 -> new Question.Count();
             case 1 -> new Question.Subscribers(someNumbers(6));
             case 2 -> new Question.Triangles(traffic.anyNumber(), cluster.pick(List.of(7, 50, 1_000)));
-            case 3 -> new Question.Surges(windowS, cluster.pick(List.of(1, 5, 100)));
+            case 3 -> surges(windowS, cluster.pick(List.of(1, 5, 100)));
             case 4 -> new Question.Rings(windowS, 5);
             case 6 -> new Question.Days(traffic.anyNumber(), cluster.pick(List.of(1, 3, 30, 90)));
             case 7 -> new Question.Group(someNumbers(60), cluster.oneIn(3) ? null : anyPastDay());
@@ -139,6 +142,19 @@ final class Analysts {
     private LocalDate anyPastDay() {
         return LocalDate.ofEpochDay((cluster.now() - cluster.world.elapsedMillis()) / 86_400_000)
                 .minusDays(cluster.pick(List.of(0, 1, 2, 7, 30)));
+    }
+
+    private Question surges(int windowS, int limit) {
+        if (daysBegan.isEmpty() && cluster.world.document(ClusterRecord.KEY).bytes().length > 0) {
+            daysBegan = cluster.record().daysBegin();
+        }
+        return daysBegan.isPresent() && cluster.oneIn(3)
+                ? new Question.DaySurges(
+                        cluster.pick(List.of(1, 7, 30)),
+                        limit,
+                        daysBegan.getAsLong(),
+                        cluster.record().daysFrom() != null)
+                : new Question.Surges(windowS, limit);
     }
 
     Moment anyMoment() {

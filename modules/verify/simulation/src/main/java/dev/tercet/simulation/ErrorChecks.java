@@ -44,6 +44,9 @@ final class ErrorChecks {
     }
 
     private static boolean isAllowed(Failure failure, long keptMillis) {
+        if (failure.code() == ErrorCode.CONFLICT) {
+            return failure.question() instanceof Question.DaySurges days && days.isUpgraded();
+        }
         return failure.code() == ErrorCode.HISTORY_GONE
                 ? mayBeGone(failure, keptMillis)
                 : failure.code() == ErrorCode.TOO_COSTLY || failure.code().httpStatus() == 503;

@@ -310,6 +310,36 @@ sealed interface Question {
         }
     }
 
+    /**
+     * @param began the stamp from which the cluster first said that it keeps days. No fault may make that later.
+     * @param isUpgraded a node may then not know yet that there are days
+     */
+    record DaySurges(int days, int limit, long began, boolean isUpgraded) implements Question {
+        private static final long DAY_MILLIS = 86_400_000;
+
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Surges surges = answers.surges(days * 86_400, limit, moment);
+            return new Result(surges.watermark(), surges);
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            long at = result.watermark();
+            long since = Math.min(at, Math.max(began, (at / DAY_MILLIS - days) * DAY_MILLIS));
+            Set<Long> present = timesNamed(truth.existingEdges(at)).keySet();
+            List<Answers.Surge> top = truth.surges(since, at).entrySet().stream()
+                    .filter(row -> present.contains(row.getKey()))
+                    .map(row -> new Answers.Surge(row.getKey(), row.getValue()))
+                    .sorted(Comparator.comparingLong(Answers.Surge::closed)
+                            .reversed()
+                            .thenComparingLong(Answers.Surge::subscriber))
+                    .limit(limit)
+                    .toList();
+            return unlessEqual(new Answers.Surges(at, since, top), result.value());
+        }
+    }
+
     record Rings(int windowS, int limit) implements Question {
         @Override
         public Result ask(Answers answers, Moment moment) {

@@ -35,6 +35,12 @@ public final class TallyTuning extends DerivedSection {
     /** A surge window that nobody has asked about for this long is dropped. Consoles ask far more often. */
     public final long windowIdleMillis = 60_000;
 
+    /** The log is folded into the days at most this often, if the history allows. Each fold syncs up to 17 files. */
+    public final long leastFoldMillis = deadlines.refusalMillis;
+
+    /** A ranking over days begins with so many candidates from the files, and as many from the log. */
+    public final int leastDayDepth = shrink(1_024, 1);
+
     /** Further queries are refused while this many wait, so that a slow disk cannot fill the heap with them. */
     public final int maxWaitingQueries = 512;
 
