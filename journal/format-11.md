@@ -31,6 +31,8 @@ So the rules were settled before the designs. **Everything on this page is reaso
 | A restored cluster's own name beside its seed, and backups of format 8, which have the timetable of retention | [Restores under retention](bugs/restored-edges-stay-longer.md) |
 | Two fields of an era of retention, `staggered` and `resumes`. A cluster with several laps begins a new era after finalizing, once three slots are free | [One reading in a period](one-reading.md) |
 | The list of erasures in backups of format 8, and its pages in the registry of a restored cluster | [A replay after a restore](bugs/offsets-that-went-back-undid-an-erasure.md#after-a-restore) |
+| Credits of version 5, whose rows are in a Rice code. With them an erased number always gets a row in its tally's log | [The lean tally](lean-tally.md#credits-in-fewer-bytes), whose own files did not have to change |
+| A file for each tally shard and UTC day, their list, the stamp from which the cluster keeps them, and their rows in backups of format 8 | [Surges over days](days.md) |
 
 The calls for comparing replicas and for [voters' detours](voter-detours.md) are not gated. Voters run before the record can be read, and an older node simply refuses both.
 
@@ -41,10 +43,5 @@ The calls for comparing replicas and for [voters' detours](voter-detours.md) are
 | Racing twins | None. A letter already follows from the lanes alone. Credits are compared by their sums, since the order of loose rows is not fixed | No gate is needed for the letters themselves |
 | Letters bundled by machine; gossip of changes only | None | New calls, once the record has the format |
 | One bit a record for the shadow | None. The shadow writes the same change log as today. The bits follow from that log and the lanes, so they fall under rule 3 | A new feed, once the record has the format. An epoch without bits is copied as today |
-| The lean tally | Its log holds the credits as they came, in files with a new magic number | At the first epoch of the new rules. Older entries are read until the history has passed them. The old snapshot is loaded as it is |
-| Surges over days | One immutable file for each tally shard and UTC day, which lists only the numbers that closed a triangle, with their sums | From the first epoch of the new rules, which is the earliest `since` that an answer can give |
 | Up to 256 parts | A higher limit in the record | Only a founding or a restore chooses the number |
 | Rows of fixed width | Shard files with a new magic number. Shipped rows change only at the first epoch of the new rules | A shard takes the form at its next rewrite. Checksums that replicas compare stay sums over entries, and never cover a file's bytes |
-
-The days' files are keyed by number, and not by the tally's dense ids. Ids would be smaller, but they are freed and given out again, and a restore with other parts changes them all. Sorted numbers survive moves and restores as they are.
-Their gaps should take about 13 bits at the real size, and a sum about a byte, which is within the budget of four bytes for each subscriber and day. An erasure hides a number from them at once, and the files are rewritten without it within `erasure_s`.
