@@ -14,7 +14,7 @@ If batches were still acknowledged while there is no quorum, two old disks could
 A fourth node could note each entry's number instead, so that three are left to ask. But every acknowledgement would wait for it. Its death alone would pause the lane, and [stop it while there is no quorum](spare-dies-without-a-quorum.md). That was not built either.
 
 A fourth node could also be awaited for only 50 ms after the other three, and be dropped without the registry. A takeover would go on without the spare if that node, too, lacks the next entry. A loss would then take two old disks, an absent spare and a late fourth node, which is one fault more than [the fault model](../../docs/guarantees.md#the-fault-model) already leaves out.
-That is the design to try. It needs a second ledger of empty entries beside each open one, and a third more syncs of bookies, and was not built.
+That is the design to try, and was not built. It needs a second ledger of empty entries beside each open one, and a third more syncs of bookies. If the note goes out with its entry, a loss of power can leave it one ahead of intact disks, and the lane waits as it does now. If it follows the confirmation, each acknowledgement takes one more sync, and at a site of two nodes one more crossing.
 
 Start the machine, or an empty one under its name, or [remove it](../../docs/emergencies.md#power-is-lost).
 

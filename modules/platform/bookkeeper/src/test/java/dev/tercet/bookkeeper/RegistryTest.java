@@ -9,6 +9,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Registry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +51,18 @@ class RegistryTest {
         cluster.stop(0, 1, 2, 3, 4);
         cluster.start(0, 1, 2, 3);
         assertThat(read(3).bytes()).containsExactly(49);
+    }
+
+    @Test
+    void requestsGoOnWhenTheNearestVotersAreWronglyAvoided() throws Exception {
+        Registry registry = cluster.node(0).registry();
+        write(0, 0);
+        for (String node : List.of(TestCluster.name(0), TestCluster.name(1), "no voter")) {
+            CompletableFuture<Registry.Document> read = registry.read(KEY);
+            registry.avoid(node);
+            assertThat(read.join().version()).isZero();
+        }
+        write(0, 1);
     }
 
     @Test

@@ -21,11 +21,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LogFaultsTest {
     // Set -Dseeds and -DfirstSeed to try more faults after a change here; they are unset to keep the test short. The
     // gain was not measured (journal/log.md).
-    private static final int SEEDS = Integer.getInteger("seeds", 15);
+    private static final int SEEDS = Integer.getInteger("seeds", 21);
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);
 
     private final List<Long> confirmed = new ArrayList<>();
     private long nextMark;
+    private long lastTerm;
 
     static IntStream seeds() {
         return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
@@ -35,6 +36,8 @@ class LogFaultsTest {
     @MethodSource("seeds")
     void whatWasConfirmedStaysOnceAndInOrder(int seed) {
         try (Writers writers = new Writers(seed, Topologies.of(3, 2))) {
+            // The later seeds take the shortcut, as lanes do, by a term that may be out of date.
+            writers.guessedTerm = () -> seed > 15 ? lastTerm : 0;
             writers.rolling = new ReplicatedLog.Rolling(300, 1 << 20);
             World world = writers.world;
             RandomGenerator random = world.random();
@@ -80,6 +83,7 @@ class LogFaultsTest {
     }
 
     private void keepWriting(Writers.Writer writer) {
+        lastTerm = writer.log().term();
         writer.platform().scope().spawn("write", () -> {
             for (int written = 0; written < 150 && !writer.log().isClosed(); written++) {
                 writer.append(nextMark++).thenAccept(record -> confirmed.add(record.mark()));

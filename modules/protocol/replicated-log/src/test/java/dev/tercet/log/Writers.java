@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,6 +41,7 @@ final class Writers implements AutoCloseable {
     ReplicatedLog.Rolling rolling = new ReplicatedLog.Rolling(30_000, 64 << 20);
     UnaryOperator<Ledgers> interceptLedgers = UnaryOperator.identity();
     UnaryOperator<Platform> interceptBoot = UnaryOperator.identity();
+    LongSupplier guessedTerm = () -> 0;
     ReplicatedLog.End lastEnd;
     private final Map<String, Membership> memberships = new TreeMap<>();
     private final ClusterRecord record;
@@ -82,10 +84,19 @@ final class Writers implements AutoCloseable {
         Platform platform = machine.platform()
                 .withLedgers(interceptLedgers.apply(machine.platform().ledgers()));
         Membership membership = memberships.get(node);
+        ReplicatedLog.Observer observer = new ReplicatedLog.Observer() {
+            @Override
+            public void waitsFor(List<String> nodes) {}
+
+            @Override
+            public long lastTerm() {
+                return guessedTerm.getAsLong();
+            }
+        };
         return machine.start(() -> new Writer(
                 machine,
                 platform,
-                ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling, _ -> {}, end -> {
+                ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling, observer, end -> {
                     lastEnd = end;
                     return Optional.empty();
                 })));
