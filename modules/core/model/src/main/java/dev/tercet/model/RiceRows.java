@@ -70,16 +70,20 @@ public final class RiceRows {
             long gap = subscriber - previous - 1;
             int low = lowBits(mean);
             long high = gap >>> low;
-            if (high < LONG_GAP_ZEROS) {
-                write((lowest(gap, low) << 1 | 1) << high, (int) high + 1 + low);
+            long second = contacts + 1;
+            long third = triangles + (-contacts >>> 63);
+            int gapBits = (int) high + 1 + low;
+            int secondBits = 2 * lengthOf(second) - 1;
+            int bits = gapBits + secondBits + 2 * lengthOf(third) - 1;
+            if (high < LONG_GAP_ZEROS && bits <= WORD_BITS) {
+                write(code((int) high, gap, low) | (gamma(second) | gamma(third) << secondBits) << gapBits, bits);
             } else {
-                write((long) lengthOf(gap) << LONG_GAP_ZEROS, LONG_GAP_ZEROS + LENGTH_BITS);
-                write(gap, lengthOf(gap));
+                writeGap(gap, low);
+                writeGamma(second);
+                writeGamma(third);
             }
             previous = subscriber;
             mean = nextMean(mean, gap);
-            writeGamma(contacts + 1);
-            writeGamma(triangles + (-contacts >>> 63));
         }
 
         @Override
@@ -87,16 +91,26 @@ public final class RiceRows {
             return out.fixed(word, filled > 0 ? 1 : 0);
         }
 
-        private void writeGamma(long value) {
-            int below = lengthOf(value) - 1;
-            if (2 * below < WORD_BITS) {
-                write((lowest(value, below) << 1 | 1) << below, 2 * below + 1);
+        /** So many zeros, a one, and the lowest bits of the value. */
+        private static long code(int zeros, long value, int bits) {
+            return (lowest(value, bits) << 1 | 1) << zeros;
+        }
+
+        private static long gamma(long value) {
+            return code(lengthOf(value) - 1, value, lengthOf(value) - 1);
+        }
+
+        private void writeGap(long gap, int low) {
+            if (gap >>> low < LONG_GAP_ZEROS) {
+                write(code((int) (gap >>> low), gap, low), (int) (gap >>> low) + 1 + low);
             } else {
-                writeLongGamma(value, below);
+                write((long) lengthOf(gap) << LONG_GAP_ZEROS, LONG_GAP_ZEROS + LENGTH_BITS);
+                write(gap, lengthOf(gap));
             }
         }
 
-        private void writeLongGamma(long value, int below) {
+        private void writeGamma(long value) {
+            int below = lengthOf(value) - 1;
             for (int bit = 0; bit <= 2 * below; bit++) {
                 write(bit < below ? 0 : bit == below ? 1 : value >>> bit - below - 1 & 1, 1);
             }
@@ -142,8 +156,27 @@ public final class RiceRows {
             return contacts;
         }
 
-        /** Returns false at the end. */
+        /** Returns false at the end. Nearly every row is read from one word. */
         public boolean advance() {
+            long word = in.peek() >>> used;
+            int low = lowBits(mean);
+            int high = Long.numberOfTrailingZeros(word);
+            long second = word >>> high + 1 + low;
+            int secondZeros = Long.numberOfTrailingZeros(second);
+            long third = second >>> 2 * secondZeros + 1;
+            int thirdZeros = Long.numberOfTrailingZeros(third);
+            int bits = high + low + 2 * (secondZeros + thirdZeros) + 3;
+            if (high >= LONG_GAP_ZEROS || bits > WORD_BITS || in.remaining() < Long.BYTES) {
+                return advanceByFields();
+            }
+            skip(bits);
+            return take(
+                    (long) high << low | lowest(word >>> high + 1, low),
+                    1L << secondZeros | lowest(second >>> secondZeros + 1, secondZeros),
+                    1L << thirdZeros | lowest(third >>> thirdZeros + 1, thirdZeros));
+        }
+
+        private boolean advanceByFields() {
             long word = in.peek() >>> used;
             if (in.remaining() <= 1 && lowest(word, Byte.SIZE * in.remaining() - used) == 0) {
                 subscriber = END;
@@ -151,34 +184,28 @@ public final class RiceRows {
             }
             int low = lowBits(mean);
             int high = Long.numberOfTrailingZeros(word);
-            long gap;
-            if (high < LONG_GAP_ZEROS) {
-                gap = (long) high << low | lowest(word >>> high + 1, low);
-                skip(high + 1 + low);
-            } else {
-                gap = read((int) (read(LONG_GAP_ZEROS + LENGTH_BITS) >>> LONG_GAP_ZEROS));
+            long gap = high < LONG_GAP_ZEROS
+                    ? (long) high << low | read(high + 1 + low) >>> high + 1
+                    : read((int) (read(LONG_GAP_ZEROS + LENGTH_BITS) >>> LONG_GAP_ZEROS));
+            take(gap, readGamma(), readGamma());
+            if (used > 0 && !in.hasMore()) {
+                throw CreditRows.outOfRange();
             }
+            return true;
+        }
+
+        private boolean take(long gap, long second, long third) {
             subscriber += gap + 1;
             mean = nextMean(mean, gap);
-            contacts = readGamma() - 1;
-            triangles = readGamma() - (-contacts >>> 63);
-            if (!Numbers.isValid(subscriber) || (used > 0 && !in.hasMore())) {
+            contacts = second - 1;
+            triangles = third - (-contacts >>> 63);
+            if (!Numbers.isValid(subscriber)) {
                 throw CreditRows.outOfRange();
             }
             return true;
         }
 
         private long readGamma() {
-            long word = in.peek() >>> used;
-            int below = Long.numberOfTrailingZeros(word);
-            if (2 * below >= WORD_BITS) {
-                return readLongGamma();
-            }
-            skip(2 * below + 1);
-            return 1L << below | lowest(word >>> below + 1, below);
-        }
-
-        private long readLongGamma() {
             int below = 0;
             while (read(1) == 0) {
                 if (++below == Long.SIZE - 1) {
