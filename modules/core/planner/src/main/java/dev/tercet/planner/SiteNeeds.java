@@ -21,6 +21,9 @@ final class SiteNeeds {
 
     private static final double TALLY_BYTES_PER_NUMBER = 24;
     private static final double SNAPSHOT_BYTES_PER_NUMBER = 12;
+    /** For a subscriber who closes triangles on each of the 31 days that are kept. */
+    private static final double DAYS_BYTES_PER_SUBSCRIBER = 31 * 2.5;
+
     private static final double HISTORY_BYTES_PER_CHANGE = 130;
 
     // Processor time is that of all replicas together.
@@ -110,7 +113,8 @@ final class SiteNeeds {
         diskBytes = Hosting.REPLICAS_AT_A_SITE * (1 + LOGGED_SHARE) * hotFileBytes
                 + backlogBytes
                 + historyBytes
-                + snapshotBytes;
+                + snapshotBytes
+                + talliedShare * Math.min(subscribers, 2.0 * goal.newEdgesPerDay()) * DAYS_BYTES_PER_SUBSCRIBER;
     }
 
     Deployment.Site size() {

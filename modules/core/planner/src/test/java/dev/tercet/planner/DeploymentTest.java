@@ -40,7 +40,9 @@ class DeploymentTest {
         // smaller now.
         assertThat(oslo.memoryBytes())
                 .isCloseTo(24 * (2_570_000_000L - 1_770_000_000L * 16 / 39), withinPercentage(25));
-        assertThat(oslo.diskBytes()).isCloseTo(24 * 19_800_000_000L, withinPercentage(25));
+        // That run was too short to have files of days, which take 2.5 bytes for each subscriber and day.
+        long daysBytes = (long) (FORECAST.tallied().getFirst() * 31 * 2.5);
+        assertThat(oslo.diskBytes() - daysBytes).isCloseTo(24 * 19_800_000_000L, withinPercentage(25));
     }
 
     @Test
