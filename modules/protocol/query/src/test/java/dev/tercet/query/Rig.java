@@ -8,6 +8,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.Lead;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
@@ -59,6 +60,7 @@ import java.util.stream.LongStream;
  */
 final class Rig implements AutoCloseable {
     static final int HISTORY_S = 12;
+    static final int EPOCH_MILLIS = 100;
     private static final long SEED = 77;
     private static final int KEPT_EPOCHS = 20;
 
@@ -70,6 +72,7 @@ final class Rig implements AutoCloseable {
     private ClusterRecord record;
     private int boots;
     private boolean isFrozen;
+    private boolean races;
     private String miscounting = "";
     private long missedEpoch;
     private Tuning tuning = Tuning.SHIPPED;
@@ -81,7 +84,8 @@ final class Rig implements AutoCloseable {
 
     Rig(long seed, boolean hasLabels) {
         this.hasLabels = hasLabels;
-        Topology topology = Topologies.of(3, 3, new Settings(100, null, null, HISTORY_S, null).withParts(2, 1));
+        Topology topology =
+                Topologies.of(3, 3, new Settings(EPOCH_MILLIS, null, null, HISTORY_S, null).withParts(2, 1));
         world = new World(seed, topology);
         long firstEpoch = topology.settings().epochAt(world.nowMillis());
         record = ClusterRecord.first(SEED, firstEpoch, topology, layout());
@@ -101,7 +105,16 @@ final class Rig implements AutoCloseable {
                 .reporter()
                 .graphs(() -> record.partsOf(node).stream()
                         .map(part -> new GraphReport(
-                                part, GraphReport.State.READY, sealed(), sealed(), sealed(), 0, 0, 0, 0))
+                                part,
+                                GraphReport.State.READY,
+                                sealed(),
+                                sealed(),
+                                sealed(),
+                                0,
+                                0,
+                                0,
+                                0,
+                                leadOf(part, node)))
                         .toList());
         record.layout()
                 .allParts()
@@ -133,6 +146,17 @@ final class Rig implements AutoCloseable {
     void miscount(String node) {
         miscounting = node;
         missedEpoch = sealed() + 2;
+    }
+
+    /** From now on both replicas at each duty's home say that they compute. */
+    void race() {
+        races = true;
+    }
+
+    private Lead leadOf(Part part, String node) {
+        return races && record.topology().siteOf(node) == part.duty()
+                ? new Lead(Lead.Role.BOTH_SITES, 0, 0)
+                : Lead.NONE;
     }
 
     /** The tallies go on, as they do while a site is away. */

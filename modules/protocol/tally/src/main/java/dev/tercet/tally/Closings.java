@@ -80,6 +80,9 @@ record Closings(long day, byte[] rows, long[] erased) {
     }
 
     private static byte[] merge(byte[] earlier, long[] erased, byte[] later) {
+        if (earlier.length == 0) {
+            return later;
+        }
         RiceRows.Reader old = DayFile.reader(earlier);
         RiceRows.Reader more = DayFile.reader(later);
         RiceRows.Writer out = new RiceRows.Writer(earlier.length + later.length);

@@ -163,7 +163,7 @@ final class RowBenchmark {
     }
 
     /** Of the Java threads. The whole process's is known only to a hundredth of a second. */
-    private static long cpuNanos() {
+    static long cpuNanos() {
         var threads = ManagementFactory.getThreadMXBean();
         return Arrays.stream(threads.getAllThreadIds())
                 .map(id -> Math.max(0, threads.getThreadCpuTime(id)))
