@@ -19,7 +19,7 @@ history of every subscriber, and the input of surges (see [surges.md](surges.md)
 - **Fuzzy snapshots.** The same "last changed" field makes replay idempotent, so a snapshot is copied 4,096 records at a
   time between epochs, and never stops the applying. A full copy for a replica is the same snapshot, sent and not saved.
 - **Prepare, write, commit.** The table changes only after the entry is written, so a full disk leaves nothing half done.
-  Live epochs, replay and a replica's entries share the one commit.
+  Live epochs, replay and a replica's entries share the one commit. [The lean tally](lean-tally.md) later reversed that order.
 - **No cache of our own.** The newest entries are in the operating system's cache; the heap holds only their headers.
 
 We reasoned about two alternatives and built neither. Merging epochs into longer sorted runs bounds a hub's cost, but
