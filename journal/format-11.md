@@ -30,6 +30,7 @@ So the rules were settled before the designs. **Everything on this page is reaso
 | The valid issues of tokens, in the cluster's record | [Revoking without a clock](token-issues.md) |
 | A restored cluster's own name beside its seed, and backups of format 8, which have the timetable of retention | [Restores under retention](bugs/restored-edges-stay-longer.md) |
 | Two fields of an era of retention, `staggered` and `resumes`. A cluster with several laps begins a new era after finalizing, once three slots are free | [One reading in a period](one-reading.md) |
+| Two kinds of item in a team's messages, from the first epoch of the new rules | [Fewer rounds](few-rounds.md) |
 | The list of erasures in backups of format 8, and its pages in the registry of a restored cluster | [A replay after a restore](bugs/offsets-that-went-back-undid-an-erasure.md#after-a-restore) |
 | Credits of version 5, whose rows are in a Rice code. With them an erased number always gets a row in its tally's log | [The lean tally](lean-tally.md#credits-in-fewer-bytes), whose own files did not have to change |
 | A file for each tally shard and UTC day, their list, the stamp from which the cluster keeps them, and their rows in backups of format 8 | [Surges over days](days.md) |
@@ -44,4 +45,3 @@ The calls for comparing replicas and for [voters' detours](voter-detours.md) are
 | Letters bundled by machine; gossip of changes only | None | New calls, once the record has the format |
 | One bit a record for the shadow | None. The shadow writes the same change log as today. The bits follow from that log and the lanes, so they fall under rule 3 | A new feed, once the record has the format. An epoch without bits is copied as today |
 | Up to 256 parts | A higher limit in the record | Only a founding or a restore chooses the number |
-| Rows of fixed width | Shard files with a new magic number. Shipped rows change only at the first epoch of the new rules | A shard takes the form at its next rewrite. Checksums that replicas compare stay sums over entries, and never cover a file's bytes |

@@ -39,7 +39,7 @@ A *sweep* visits every edge once in a period, in the order of keys, so it reads 
 Because each edge has its own phase, the period can be the whole of the promised slack. With one grid of periods for all, the rounding of the age and the wait for the sweep would each take half, and ages would change twice as often.
 
 A sweep by the smaller end alone would remove a hub's five million edges in one step. So a long period has up to 32 laps, each for a share of the larger ends.
-Every lap reads the whole graph, which is cheap over three days and not over 20 s. A short window has one lap, unless [the cluster paces it](bugs/hub-expires-in-one-epoch.md).
+Every lap read the whole graph [until format 11](one-reading.md), which is cheap over three days and not over 20 s. A short window has one lap, unless [the cluster paces it](bugs/hub-expires-in-one-epoch.md).
 
 The phase depends on the seed, so `/v1/retention` shows the seed to operators. Whoever has it can aim numbers at one shard, and an operator can do worse.
 

@@ -9,6 +9,8 @@ A cluster holds many edges that are costly to count, and none of its replicas ha
 **What was tried.** The constant, `assumedMicrosPerEntry`, was raised from 4. At 40 the test still failed, and at 500 it passed. That was not kept, because it only moves the limit, and makes cheap edges stay 125 times as long:
 by the rule for the pace, a part with 10 million entries would take about four hours instead of two minutes. A later measure could not shorten that, since an era is not sped up while its backlog is leaving.
 
-**Still open.** Nothing else was built. A backup could carry the measure, but that changes its format, and it may be restored on other machines. Expiry would have to begin slowly and measure itself, which would make edges stay longer than the load explains.
+**Eased.** While T is late, the edges are surveyed every 15 s, so a wrong pace is corrected once a leader has measured eight epochs. Under a long window that had taken hours. No test shows this by itself, since the window of the test below is short.
+
+**Still open.** The steps up to the horizon are settled by then. A backup could carry the measure, but that changes its format, and it may be restored on other machines. Expiry would have to begin slowly and measure itself, which would make edges stay longer than the load explains.
 
 **Test.** `UnpacedWorkTest.expiryLeavesTFreshIfNoReplicaHasMeasuredTheEdges` is expected to fail.

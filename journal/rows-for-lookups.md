@@ -1,0 +1,64 @@
+# Rows of fixed width, and tighter half pages
+
+## The problem
+
+On [`settled`](cost-yardstick.md#processor-time), half of a record's 11 µs goes into the store: 2.07 for reading pages, 1.26 for lookups, 1.08 for rewriting, and 0.97 for intersecting. A probe with rows of four bytes a neighbour had made lookups twice as fast, and new edges three times.
+The rule was to take that layout if `settled` gained 15%. The least that a lookup can cost is about two cache misses, which overlap in a batch: some 50 ns.
+
+All figures here are measured on a busy machine, on which one thread was about half as fast as on a quiet one. The two sides of each comparison ran side by side, unless it says otherwise.
+
+## Fixed width in the files lost
+
+The probe had no pages and no layers. [The patch](../experiments/flat-rows/README.md) puts such runs into the real files.
+
+| `FileCost`, three turns | Elias-Fano | Fixed width |
+|---|--:|--:|
+| Bytes an entry | 3.97 | 5.12 |
+| Reading a row, ns an entry | 8.5 to 8.7 | 4.2 to 4.5 |
+| Rewriting, ns an entry | 54 to 55 | 43 to 44 |
+| A lookup, ns | 519 to 528 | 526 to 531 |
+
+So the probe's faster lookups had not come from the width. A lookup spends its time on finding the row, walking its runs and finding its age.
+
+Two nodes then took `settled` with 250,000 subscribers at 200,000 records/s, once with each layout, one after the other. The second run's other stages were about 7% slower, and it had 251 refusals.
+
+| µs a record | Elias-Fano | Fixed width |
+|---|--:|--:|
+| Reading pages | 0.88 | 1.16 |
+| Lookups | 1.02 | 1.13 |
+| Intersecting and shipping | 1.46 | 1.31 |
+| Rewriting and packing | 0.89 | 0.78 |
+| **These together** | **4.25** | **4.38** |
+
+The last two rows gain about 0.4 µs at equal speed, which is 4% of a record, and more reads take it back. Shipping a row by copying it could add 0.2 µs more, by reasoning. That is far from 15%, so it was not merged, and not timed on a disk or on 32 cores.
+
+## The half pages had the lookups' cost
+
+Beyond memory, a lookup goes to a [half page](beyond-memory.md). That exists only in memory, so it may have any layout, and needs no format. It had been laid out like a whole page, in which a short row pays 10 bytes for its place and 9 for each run.
+
+Now all of a page's edges are ordered by their *larger* ends (`graph.HalfPage`). The rows then share one run for each country, and an edge is one cell with its row, its age and the lower bits of its number. A lookup takes two dependent reads, and walks no runs.
+
+| One duty's shard of `settled` | 2M subscribers, before | After | 900M, before | After |
+|---|--:|--:|--:|--:|
+| Bytes an edge, where the file has 10.0 and 12.0 | 5.52 | **4.65** | 7.29 | **5.07** |
+| A lookup without layers, ns | 546 | **225** | 572 | **213** |
+| Making a copy, µs | 12.5 | 24.1 | 14.1 | 25.6 |
+
+So at the real size, the same memory holds 1.44 times as many edges. That matters most where twins race, and a node looks up twice the files. With a layer above the file, `FileCost` has 330 ns a lookup, against 525 in whole pages.
+
+**The price** is a copy that takes twice as long, which 35 lookups of that page repay. A cold cache would pay it all in its first epochs, so now only one lookup in four may make a copy. The sweep reads whole pages again, since it [reads each only once](one-reading.md).
+Rows whose numbers each lie in a narrow range of their own would take more room than before. A page whose copy would be larger than itself gets none.
+
+## What else was tried
+
+| Idea | Result |
+|---|---|
+| Sorting every bucket of a copy | 32 µs a copy. Only buckets of over eight cells are sorted now |
+| Unpacking a run in two plain loops | No gain: 7.9 to 8.7 ns an entry, against 7.7 to 9.8 |
+| Native memory without any check | No gain in rewrites or lookups, and at most a tenth in reading rows |
+| Deltas that only append | Not built. A probe saved a quarter of the core on `carrier`, by applying an edge within its pass. But a shadow that traces has no pass, and rewinds rely on a pass that changes nothing |
+
+## What stands in the way
+
+What is left is flat. In a profile, no loop of the store has over 1.5% of the time, except for the kernel's reads. A record needs 0.2 scattered pages for the two rows of its share of the changes, and no cache of this size can hold those.
+A rewrite still takes every entry apart, and its dates are a fifth of that.
