@@ -2,6 +2,7 @@
 
 The load replays a day, so that each subscriber gains about as many contacts as in a real one. Slow groups are planted in
 that day's time. Rings of one minute are planted in real time, since they would otherwise arrive in one piece.
+`bin/suite slow-rings` replays two weeks instead. Its rings take 3 to 14 days, and its innocent groups seven times as long as usual.
 """
 import json
 import random
@@ -17,6 +18,7 @@ from typing import Any
 
 MINUTE, HOUR, DAY = 60, 3_600, 86_400
 SPANS = {"minute": MINUTE, "hour": HOUR, "day": DAY}
+SLOW_SPANS = {"3-day": 3 * DAY, "7-day": 7 * DAY, "14-day": 14 * DAY}
 # For each ring, three of each: the range of sizes, of the share of pairs that are linked, and of the seconds that it takes.
 INNOCENTS = [
     ((3, 5), (1, 1), (2 * MINUTE, DAY)),
@@ -36,10 +38,12 @@ class Ring:
 
 
 class Plantation:
-    def __init__(self, cluster: Path, seconds: int, rings_per_s: float) -> None:
+    def __init__(self, cluster: Path, seconds: int, rings_per_s: float, days: int, seed: int = 1) -> None:
+        self.replayed_s = days * DAY
+        self.spans = SPANS if days == 1 else SLOW_SPANS
         self.access = json.loads((cluster / "cluster.json").read_text())
         self.seconds = seconds
-        self.random = random.Random(1)
+        self.random = random.Random(seed)
         self.rings: list[Ring] = []
         # By the second of the run at which they are sent, and the second of the replayed day, if they belong to that.
         self.calls: dict[tuple[float, int | None], list[tuple[int, int]]] = defaultdict(list)
@@ -49,9 +53,9 @@ class Plantation:
         self.hosts = cycle([number for number in self.strangers if len(self.contacts[number]) >= 30])
         self.taken: set[int] = set()
         for index in range(round(rings_per_s * seconds)):
-            self.ring(list(SPANS)[index % 3], is_fresh=index % 2 == 1)
+            self.ring(list(self.spans)[index % 3], is_fresh=index % 2 == 1)
             for sizes, densities, spans in 3 * INNOCENTS:
-                span = spans[0] * (spans[1] / spans[0]) ** self.random.random()
+                span = spans[0] * (spans[1] / spans[0]) ** self.random.random() * max(1, days / 2)
                 self.innocent(self.random.randint(*sizes), self.random.uniform(*densities), span)
 
     def call(self, path: str, body: object = None) -> Any:
@@ -96,12 +100,12 @@ class Plantation:
             for pair in self.pairs(members, 0.9):
                 self.calls[round(start + self.random.uniform(0, span)), None].append(pair)
         else:
-            self.form(members, 0.9, self.random.uniform(0, DAY - SPANS[speed]), SPANS[speed])
+            self.form(members, 0.9, self.random.uniform(0, self.replayed_s - self.spans[speed]), self.spans[speed])
 
     def innocent(self, size: int, density: float, span: float) -> None:
         have_met = self.random.random() < 0.75
         members = self.random.sample(self.contacts[next(self.hosts)], size) if have_met else self.unacquainted(size, True)
-        self.form(members, density, self.random.uniform(0, DAY), span)
+        self.form(members, density, self.random.uniform(0, self.replayed_s), span)
 
     def pairs(self, members: list[int], density: float) -> list[tuple[int, int]]:
         return [pair for pair in combinations(members, 2) if self.random.random() < density]
@@ -109,15 +113,17 @@ class Plantation:
     def form(self, members: list[int], density: float, start: float, span: float) -> None:
         for pair in self.pairs(members, density):
             second = int(start + self.random.uniform(0, span)) // MINUTE * MINUTE
-            if second < DAY:
-                self.calls[self.seconds * second / DAY, second].append(pair)
+            # A batch for each minute of two weeks would be too many.
+            second -= second % HOUR if self.replayed_s > DAY else 0
+            if second < self.replayed_s:
+                self.calls[self.seconds * second / self.replayed_s, second].append(pair)
 
     def send(self, start: float) -> None:
         with ThreadPoolExecutor(64) as pool:
             sent = []
             for (due, second), edges in sorted(self.calls.items(), key=lambda batch: batch[0][0]):
                 time.sleep(max(0, start + due - time.time()))
-                query = "" if second is None else f"?called_at={round(1000 * (start + self.seconds - DAY + second))}"
+                query = "" if second is None else f"?called_at={round(1000 * (start + self.seconds - self.replayed_s + second))}"
                 sent.append(pool.submit(self.call, f"/v1/edges{query}", {"edges": edges}))
             for batch in sent:
                 batch.result()
@@ -132,5 +138,5 @@ class Plantation:
             feed = self.call(f"/v1/alert-feed?limit=1000&after={feed['after']}")
         found = [ring.speed for ring in self.rings if any(2 * len(ring.members & one) >= len(ring.members | one) for one in alerts)]
         planted = [ring.speed for ring in self.rings]
-        row = {f"{speed} rings": f"{found.count(speed)}/{planted.count(speed)}" for speed in SPANS}
+        row = {f"{speed} rings": f"{found.count(speed)}/{planted.count(speed)}" for speed in self.spans}
         return row | {"true alerts": f"{len(found)}/{len(alerts)}"}

@@ -52,4 +52,4 @@ The same seeds chose the constants, so none of this is held-back traffic.
 - A ring whose members close too few triangles to be among the top 10,000. When the whole boom came as one file, that also hid the fresh rings of 10.
 - A ring that takes over 20 minutes gets no help. Nor do 1,000 numbers in rings at once, since they are each other's look-alikes.
 
-**Test.** `DetectorTest.aNetworkThatQuadruplesInTwoMinutesHidesNoRingOfFreshNumbers`.
+**Test.** `DetectorTest.aNetworkThatQuadruplesInTwoMinutesHidesNoRingOfFreshNumbers`. The first of those misses is [a known bug](bugs/small-rings-amid-growth.md).

@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "Replicas have been moving for a day; `tercet status` shows what they wait for."
 
+      - alert: TercetLittleReserve
+        expr: min(avg_over_time(tercet_reserve_ratio[10m])) < 0.5
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The busiest leader is idle only {{ $value | humanizePercentage }} of the time, so catching up after a fault would be slow. Add machines."
+
       - alert: TercetDiskNearlyFull
         expr: tercet_disk_free_bytes < 20e9 or predict_linear(tercet_disk_free_bytes[6h], 2 * 86400) < 0
         for: 30m

@@ -57,7 +57,7 @@ public record Deployment(
     public static Deployment of(Topology topology, Forecast forecast, Goal goal) {
         List<Site> sites = sites(topology, forecast, goal);
         long edgesWhenFull = sites.stream().mapToLong(Site::edgesWhenFull).min().orElse(0);
-        long settledEdges = (long) (goal.newEdgesPerDay * (topology.settings().retentionS() / SECONDS_PER_DAY));
+        long settledEdges = edgesOfOneWindow(topology, goal.newEdgesPerDay);
         List<Site> settled = sites(topology, forecast, new Goal(settledEdges, goal.newEdgesPerDay, goal.machine));
         // The parts are fixed for life, so they must also do for the machines that are added as the graph grows.
         List<Site> whenFull = sites(topology, forecast, new Goal(edgesWhenFull, goal.newEdgesPerDay, goal.machine));
@@ -71,6 +71,11 @@ public record Deployment(
                 edgesWhenFull,
                 goal.newEdgesPerDay > 0 ? (double) (edgesWhenFull - goal.edges) / goal.newEdgesPerDay : null,
                 topology.settings().retentionS() > 0 ? new Settled(settledEdges, machines(settled)) : null);
+    }
+
+    /** 0 if retention is off. */
+    public static long edgesOfOneWindow(Topology topology, long newEdgesPerDay) {
+        return (long) (newEdgesPerDay * (topology.settings().retentionS() / SECONDS_PER_DAY));
     }
 
     /** The site that runs out of something first. */

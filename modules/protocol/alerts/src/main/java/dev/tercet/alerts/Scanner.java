@@ -238,7 +238,7 @@ final class Scanner {
         Stream.concat(rings.stream(), joined.stream())
                 .gather(Gatherers.windowFixed(tuning.ringsPerChange))
                 .forEach(some -> lifecycle.raise(some, stamp, tuning.quietMillis));
-        slow.follow(stamp);
+        slow.follow(newest());
         if (state.record().format() >= Dates.LOWERINGS_FORMAT) {
             open.follow(stamp, followsOn ? lowered.ends() : null);
         }

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks for {@link SlowRings} after every so many ordinary scans. It saves no position: the nodes keep their clues until
+ * Looks for {@link SlowRings} between the ordinary scans. It saves no position: the nodes keep their clues until
  * a later scan says that it has passed them, so one that takes over begins with all that are left.
  */
 final class SlowScans {
@@ -18,29 +18,36 @@ final class SlowScans {
 
     private final Platform platform;
     private final AlertTuning tuning;
-    private final Graph graph;
     private final AlertStore store;
     private final Lifecycle lifecycle;
     private final SlowRings rings;
     private long scannedThrough;
-    private long triedAt;
+    private long dueMillis;
 
     SlowScans(Platform platform, Graph graph, AlertStore store, Lifecycle lifecycle) {
         this.platform = platform;
         this.tuning = platform.tuning().alerts();
-        this.graph = graph;
         this.store = store;
         this.lifecycle = lifecycle;
         this.rings = new SlowRings(graph, tuning, platform.scheduler()::offload);
+        this.dueMillis = platform.scheduler().monotonicMillis() + tuning.slowStepMillis;
     }
 
-    /** Quick rings come first. So it waits while their scans are late, and its failure holds none of them up. */
+    /**
+     * Quick rings come first. So it takes only a share of the time, and its failure holds no other scan up.
+     *
+     * @param stamp the newest that can be scanned, however late the other scans are
+     */
     void follow(long stamp) {
-        triedAt = triedAt == 0 ? stamp : triedAt;
-        if (stamp - triedAt < tuning.slowStepMillis || graph.isLongAgo(stamp)) {
-            return;
+        long beganMillis = platform.scheduler().monotonicMillis();
+        if (beganMillis >= dueMillis && stamp > scannedThrough) {
+            scan(stamp);
+            long tookMillis = platform.scheduler().monotonicMillis() - beganMillis;
+            dueMillis = beganMillis + Math.max(tuning.slowStepMillis, tuning.slowScansOneIn * tookMillis);
         }
-        triedAt = stamp;
+    }
+
+    private void scan(long stamp) {
         try {
             rings.scan(scannedThrough, stamp, store.index().lists()).stream()
                     .gather(Gatherers.windowFixed(tuning.ringsPerChange))

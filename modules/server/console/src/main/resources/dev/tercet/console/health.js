@@ -26,7 +26,7 @@ export function showHealth(status) {
   const fullest = d3.max(status.buffers, buffer => buffer.bytes / buffer.limit_bytes) ?? 0;
   const facts = {
     // Nodes are idle while counting has stopped, which says nothing about what they could take.
-    'Reserve': reserve === undefined || status.state === 'frozen' ? '–' : `${reserve}% of the time`,
+    'Reserve': reserve === undefined || status.state === 'frozen' ? '–' : status.shortages.length ? 'None' : `${reserve}% of the time`,
     'Fullest queue': percent(fullest),
     'Least disk free': bytes(d3.min(status.nodes.filter(node => node.up), node => node.disk_free_bytes) ?? 0),
   };

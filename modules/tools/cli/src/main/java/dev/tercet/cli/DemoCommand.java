@@ -23,7 +23,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "demo",
-        description = "Run five sites on this machine, with call traffic and planted rings, until Ctrl-C.")
+        description =
+                "Run five sites on this machine, with weeks of history, call traffic and planted rings, until Ctrl-C.")
 final class DemoCommand implements Callable<Void> {
     private static final int RECORDS_PER_S_PER_CORE = 1_500;
     private static final long SHOW_EVERY_MS = 1_000;
@@ -80,7 +81,7 @@ final class DemoCommand implements Callable<Void> {
 
                 Console: %s
 
-                %s records a second arrive at %d sites. In another terminal, try
+                Five weeks of history are loaded, and then %s records a second arrive at %d sites. In another terminal, try
                   bin/tercet cluster cut %4$s %5$s      and see T freeze
                   bin/tercet status --cluster %4$s
                   bin/tercet cluster heal %4$s

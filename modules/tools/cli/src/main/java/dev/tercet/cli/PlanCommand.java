@@ -19,9 +19,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,10 +31,21 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "plan",
         description =
-                "Show which site would count what, what that costs on the links, and how many machines it takes at least.")
+                "Show how many machines a load takes at least, which site would count what, and what that costs on the links.")
 final class PlanCommand implements Runnable {
     private static final long NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S = 86_400 / 20;
+    private static final long USUAL_EDGES = 10_000_000_000L;
+    private static final long LARGEST_MEASURED_EDGES = 30_000_000_000L;
     private static final long FASTEST_MEASURED_RECORDS_PER_S = 6_000_000;
+
+    /** A bare number would be taken for seconds, where days are meant. */
+    static final class Retention implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            Span.requirePlain(text);
+            return new Span.Seconds().convert(text);
+        }
+    }
 
     /** @param alternatives by routing, the one in use included */
     record Result(
@@ -62,11 +75,32 @@ final class PlanCommand implements Runnable {
     private List<String> retiredNames = List.of();
 
     @Option(
+            names = "--subscribers",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "In all, divided among the sites as in the file. Default: the file's.")
+    private @Nullable Long subscribers;
+
+    @Option(
+            names = "--rate",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Records a second in all, divided in the same way. Default: the file's.")
+    private @Nullable Long rate;
+
+    @Option(
+            names = "--retention",
+            converter = Retention.class,
+            paramLabel = "SPAN",
+            description = "How long an edge stays after its last call, such as 90d. Default: the file's.")
+    private @Nullable Integer retentionS;
+
+    @Option(
             names = "--edges",
             converter = Amount.class,
             paramLabel = "N",
-            description = "Distinct edges to hold. Default: 10G.")
-    private long edges = 10_000_000_000L;
+            description = "Distinct edges to hold. Default: those of one window of retention, or else 10G.")
+    private @Nullable Long edges;
 
     @Option(
             names = "--new-edges-per-day",
@@ -104,7 +138,7 @@ final class PlanCommand implements Runnable {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "a machine needs cores, memory and a disk, and locality is from 0 to 1");
         }
-        Topology topology = file == null ? Topology.halvard() : TopologyFile.read(file);
+        Topology topology = asAsked(file == null ? Topology.halvard() : TopologyFile.read(file));
         Set<Integer> retired = retiredNames.stream().map(topology::site).collect(Collectors.toSet());
         Traffic traffic = Traffic.expected(
                 topology,
@@ -119,20 +153,50 @@ final class PlanCommand implements Runnable {
         Forecast forecast = Forecast.of(topology, retired, traffic, plan);
         long recordsPerS =
                 topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
+        long growth = Objects.requireNonNullElse(newEdgesPerDay, recordsPerS * NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S);
+        long ofOneWindow = Deployment.edgesOfOneWindow(topology, growth);
         Deployment.Goal goal = new Deployment.Goal(
-                edges,
-                Objects.requireNonNullElse(newEdgesPerDay, recordsPerS * NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S),
+                Objects.requireNonNullElse(edges, ofOneWindow > 0 ? ofOneWindow : USUAL_EDGES),
+                growth,
                 new Deployment.Machine(machineCores, machineGib << 30, machineDiskGib << 30, machineReadsPerS));
         Deployment deployment = Deployment.of(topology, forecast, goal);
         output.print(
                 new Result(topology.settings().routing(), plan, forecast, alternatives, deployment),
                 () -> String.join(
                         "\n",
+                        sizes(deployment, goal) + parts(deployment, topology.settings()),
+                        caveat(recordsPerS, goal.edges()) + "\n",
+                        needs(deployment),
                         placement(topology, plan, forecast),
                         links(topology, forecast),
-                        comparison(alternatives),
-                        sizes(deployment, goal) + parts(deployment, topology.settings()),
-                        caveat(recordsPerS)));
+                        comparison(alternatives)));
+    }
+
+    private Topology asAsked(Topology given) {
+        if (Objects.equals(subscribers, 0L) || Objects.equals(rate, 0L)) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--subscribers and --rate must be above 0");
+        }
+        Settings settings = given.settings();
+        return new Topology(
+                given.sites().stream()
+                        .map(site -> new Topology.Site(
+                                site.name(),
+                                site.prefix(),
+                                shareOf(subscribers, site, given, Topology.Site::subscribers),
+                                shareOf(rate, site, given, Topology.Site::recordsPerS),
+                                site.nodes(),
+                                site.maxShare(),
+                                site.otherPrefixes()))
+                        .toList(),
+                given.links(),
+                retentionS == null ? settings : settings.withForgetting(retentionS, settings.erasureS()));
+    }
+
+    private static long shareOf(
+            @Nullable Long total, Topology.Site site, Topology given, ToLongFunction<Topology.Site> amount) {
+        long all = given.sites().stream().mapToLong(amount).sum();
+        double share = all == 0 ? 1.0 / given.sites().size() : (double) amount.applyAsLong(site) / all;
+        return total == null ? amount.applyAsLong(site) : Math.round(total * share);
     }
 
     private static String placement(Topology topology, Plan plan, Forecast forecast) {
@@ -200,7 +264,7 @@ final class PlanCommand implements Runnable {
                 + "Bytes are of edges and count deltas. Cost is bytes x (price + delay_weight x round trip / 100 ms).\n";
     }
 
-    private String sizes(Deployment deployment, Deployment.Goal goal) {
+    private static String needs(Deployment deployment) {
         Table table =
                 new Table("SITE", ">MACHINES", "SET BY", ">BUSY CORES", ">LEAST MEMORY", ">DISK", ">READS A SECOND");
         for (Deployment.Site site : deployment.sites()) {
@@ -213,15 +277,23 @@ final class PlanCommand implements Runnable {
                     Words.bytes(site.diskBytes()),
                     Words.number(site.readsPerS()));
         }
+        return table.toString();
+    }
+
+    private String sizes(Deployment deployment, Deployment.Goal goal) {
         Deployment.Settled settled = deployment.settled();
         Double days = deployment.daysUntilFull();
-        String growth = days == null
+        String growth = days == null || (settled != null && settled.edges() < deployment.edgesWhenFull())
                 ? ""
                 : ", %s days later at %s new edges a day"
                         .formatted(Words.decimal(days, days < 10 ? 1 : 0), Words.number(goal.newEdgesPerDay()));
-        return table
-                + "At least %d machines of %d cores, %d GiB of memory and %d GiB of disk are needed for %s edges, replicas included.\n"
-                        .formatted(deployment.machines(), machineCores, machineGib, machineDiskGib, Words.number(edges))
+        return "At least %d machines of %d cores, %d GiB of memory and %d GiB of disk are needed for %s edges, replicas included.\n"
+                        .formatted(
+                                deployment.machines(),
+                                machineCores,
+                                machineGib,
+                                machineDiskGib,
+                                Words.number(goal.edges()))
                 + "By the estimate, at most half of their cores, disks and reads are then in use.\n"
                 + "With %d machines, two of them can count each part all the time, so that a slow one delays nothing.\n"
                         .formatted(deployment.machinesToRace())
@@ -248,11 +320,15 @@ final class PlanCommand implements Runnable {
     }
 
     /** The figures are from docs/performance.md. */
-    private static String caveat(long recordsPerS) {
+    private static String caveat(long recordsPerS, long edges) {
         return "These are lower bounds. They add up the costs of single threads, and leave out the waiting between parts."
                 + "\nTheir costs are fitted to a graph beyond memory under retention, with warm caches."
                 + (recordsPerS > FASTEST_MEASURED_RECORDS_PER_S
                         ? "\nWarning: no run has taken " + Words.number(recordsPerS) + " records/s for minutes on end."
+                        : "")
+                + (edges > LARGEST_MEASURED_EDGES
+                        ? "\nWarning: no run has held its rate on over " + Words.number(LARGEST_MEASURED_EDGES)
+                                + " edges."
                         : "")
                 + "\nMeasure your own machines with `tercet load` before you rely on this.";
     }

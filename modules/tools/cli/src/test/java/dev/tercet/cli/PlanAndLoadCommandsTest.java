@@ -59,6 +59,16 @@ class PlanAndLoadCommandsTest {
     }
 
     @Test
+    void theAnswerComesFirstAndIsForTheGraphThatRetentionLeadsTo() {
+        assertThat(run("plan", "--subscribers", "900M", "--rate", "1M", "--retention", "90d"))
+                .isZero();
+        assertThat(out.toString().lines().findFirst().orElseThrow())
+                .startsWith("At least")
+                .contains("for 388,800,000,000 edges");
+        assertThat(run("plan", "--retention", "90")).isEqualTo(Exit.BAD_INPUT.code());
+    }
+
+    @Test
     void partsThatWereNotGivenGetNoWarning() {
         assertThat(run("plan", "--edges", "100G")).isZero();
         assertThat(out.toString()).contains("Set \"parts\"").doesNotContain("the file has");

@@ -10,8 +10,10 @@ public final class AlertTuning extends DerivedSection {
     /** Half a window, so that a ring on the border of one window lies inside the next. */
     public final long stepMillis = windowS * 500L;
 
-    /** A scan for slow rings may cost as much as any other, so this adds a sixth to the most that scans can cost. */
-    public final long slowStepMillis = 6 * stepMillis;
+    /** A scan for slow rings may cost as much as any other, and they take at most one part in this many of the time. */
+    public final int slowScansOneIn = 6;
+
+    public final long slowStepMillis = slowScansOneIn * stepMillis;
 
     /** Scans stay this far behind T, so that they seldom wait for a replica that is a little behind. */
     public final long trailMillis = deadlines.lateMillis;

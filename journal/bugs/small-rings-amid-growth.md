@@ -1,0 +1,10 @@
+# Small rings are missed while the network grows fast
+
+A network quadruples in two minutes, by households and circles. Rings of fresh numbers raise alerts, but some rings among the newcomers, who join circles too, do not.
+
+**Cause.** Growth [excuses a group](../rings-amid-growth.md) as far as it brings others like it. A member of a ring of 8 with two circles has about the triangles and the clustering of a newcomer with three circles.
+
+**Still open.** [The scan for slow rings](../slow-rings.md) was expected to help, since it was to judge each number by its own past. But a newcomer has no past, and these links all lie in the same two minutes, so no date tells a ring's from a circle's.
+The direction and the length of the calls might, but they are not stored. Load history as a backfill, and the growth hides nothing.
+
+**Test.** `DetectorTest.norOneAmongItsNewcomers` is expected to fail. It also holds that half of the rings are found.

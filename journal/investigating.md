@@ -1,0 +1,52 @@
+# Days, groups, neighbours and cases
+
+**Problem.** The graph had 90 days of dates, and hardly any question used them. In a trial as a fraud team would work, a ring's state on a past day needed a script, and two steps from a ring of 12 took 65 requests and 12 s. A ring that was found by hand could get no owner or verdict.
+
+**The limit** is the round trips between sites, and not the reads. A subscriber's 220 rows take 10 to 20 ms of disk, and the farthest site is over 200 ms away. So each question is counted in rounds.
+
+| Question | Rounds | What they are |
+|---|--:|---|
+| Days | 2 | T with the number's counts; then its dated contacts and its dated triangles, side by side |
+| Group | 3 | T; the edges among its members; their dates |
+| Near | 4, or 5 and more | T with the counts; the contacts; their contacts; the counts of the best, which leave out hubs |
+
+## Choices
+
+None of the other ways was built, so the reasons are not measured.
+
+| Choice | The other way | Why |
+|---|---|---|
+| Only calls that every format already has | A call that sums the days at each duty, or adds up a second step there | It would save bytes, and no round. Near could not add up at a duty anyway, since a hub is known only by the sum over duties. The questions also work during an upgrade |
+| Refuse by the counts, which come with T | Read until a budget runs out | A hub is then refused before a single row is read, and always in the same way. So our clients do not ask these questions again after `too_costly` |
+| Near reads all of the first step's rows at once if they fit one lot whatever their lengths | Always look their counts up first | It saves a round for one ordinary number. For a ring, the counts keep hubs' rows unread and give the cost in advance |
+| Near sorts one array of entries | A hash table of boxed counts | Four million entries take 32 MB, and no objects |
+| A case is an alert with a score of 0 and a fingerprint of its request | A store of its own | Backups, erasures, verdicts and events apply as they are. A resend is found by the fingerprint, since its members may have been erased meanwhile. A backup does not keep it |
+| `export edges --dates` projects the table of ages | Another table | A service must not learn when an edge was last called, so renewals are left out. All else is as a backup reads it |
+| CSV has its T in a file beside it | A comment, or a column | Either would break programs that read the file |
+
+## Measured
+
+Five sites of one node shared four cores of a busy machine, behind the reference network's delays. The graph had 12,000 numbers, 709,000 edges and 4.4 million triangles, and there was no other load. Python asked at each site in turn.
+
+| Seconds | Times | Median | Worst |
+|---|--:|--:|--:|
+| A look-up, for comparison | 10 | 0.22 | 0.32 |
+| Days of a number with 120 contacts | 10 | 0.33 | 0.52 |
+| Days of one with 5,177 contacts and 132,608 triangles | 2 | 1.07 | 1.18 |
+| A group of 12 | 10 | 0.38 | 0.71 |
+| A group of 1,000, with 31,913 edges | 2 | 0.73 | 0.75 |
+| Near one number | 10 | 0.53 | **1.08** |
+| Near 12 | 5 | 0.97 | 1.48 |
+| Near 100 | 2 | 1.28 | 1.36 |
+| A case of 100, with 2,949 edges | 2 | 0.75 | 0.92 |
+| 9,000 numbers onto a list | 1 | 0.59 | |
+
+**The goal of a second at the p99 is not shown,** and near one number misses it in the worst try even here. Nothing was timed on `settled` under 2M records/s with 40 analysts.
+The next step is to forward the question to the number's home site, where most of its rounds are short, which should leave about two long ones.
+
+## What went wrong
+
+- A day later than T's was a 400. The simulation asked before the first T, when that day is in 1970. An analyst would meet the same with a T that froze yesterday, so today now goes by the clock too.
+- A dated edge was packed into two numbers of 63 bits, whose differences the sorter's files cannot hold. A test with the largest subscriber found it. The date now counts from the export's oldest day.
+- A case that was opened seconds before a scan found the same ring took it in, and showed nothing of that, since it had all the edges already. It now gets the ring's score and reason.
+- The Java client would send `if_members` as an array, and the server took only a text. Nothing had used the two together.
