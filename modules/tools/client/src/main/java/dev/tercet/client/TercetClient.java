@@ -431,8 +431,8 @@ public final class TercetClient extends Requests {
     byte[] change(String method, String target, byte[] json) {
         // An abandoned attempt may be carried out later, and would then take later records or undo a later setting.
         boolean isErasure = target.startsWith("/v1/erasures?");
-        boolean isSetting = method.equals("PUT") || target.startsWith("/v1/lists/");
-        return change(method, json, isErasure || isSetting, !isErasure, node -> {
+        boolean isSetting = method.equals("PUT");
+        return change(method, json, isErasure || isSetting || target.startsWith("/v1/lists/"), !isErasure, node -> {
             if (isSetting) {
                 requireQuorum(node);
             }
