@@ -1,0 +1,51 @@
+# Rings that take days
+
+A ring whose members met over 3 to 14 days raised no alert, since the detector looks at the links of about a day. It now does.
+
+## The limit
+
+A ring shows in its triangles, and the graph finds each triangle once, when its last link comes. A daily scan of a fortnight's links would intersect the same rows again. It would repeat at least a day's work of the graph, every day, and report a ring up to a day late. So the cheapest scan is one that starts from what the passes have already seen.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A daily scan of every young link | Not built, for the cost above (reasoned). |
+| A second detector for slow rings | Not built. It would repeat the search, the score and the merging of alerts. |
+| The same detector on a view that squeezes 15 days into one | Built, as `SlowView`, `SlowRings` and `SlowScans`. |
+| A bit on each stored date, which says that the link came live | Not built. It would tell a backfill from live traffic exactly, but changes the graph's format. |
+
+## How it works
+
+- A pass leaves a slow clue where a new link closes triangles of young links that span days. Its strength is the young common contacts, less three times the old ones, less a quarter of the contacts that were not looked at. An epoch with a backfill leaves none.
+- Every 30 s, the scanning node searches from the strongest clues, at the newest T. This takes at most a sixth of its time.
+- A find needs 20 young links on three days or more, of which at most two thirds fall on one day. One link must be known to have come live.
+- The alert takes in the ring's growth for 15 days.
+
+The norm is the detector's usual one: the pace of the network, and how much choice the members had. No history is kept of each number's own pace.
+
+## Measurements
+
+All rings are planted by a generator, and so are the labels.
+
+| Run | Found | Alerts that were true |
+|---|---|---|
+| The detector alone (`Trial fortnight 30000 60`, seed 1), all 8,710 clues, 126,652 rows read | 30 of 30 | 91% |
+| The same, only clues stronger than 2 | 26 of 30, and 6 of 10 with eight members | 93% |
+| Five nodes on four cores, `settled`, seed 42, 20,000 subscribers, 20,000 records/s, 14 days replayed in 120 s | 31 of 48 | 31 of 33 |
+
+The first two rows are from the seed that the rule was developed on, and from before a clue had to span days.
+
+On `settled`, 11, 10 and 10 of 16 rings were found for 3, 7 and 14 days. So the length does not matter. Of the 17 that were missed, 15 were made of existing numbers, and 14 of those lay in one region. The likely cause is the small population, in which such numbers already have many contacts in common. The goal of nine in ten is not shown on `settled`. `bin/suite slow-rings` is the run at a larger size.
+
+## A wrong guess
+
+The first version skipped slow scans while the quick ones were over 30 s late. An overloaded cluster is always that late, and found 0 of 60 rings. Slow scans now have their own share of the time.
+
+## What is still missed
+
+- A ring that takes more than 14 days.
+- Some rings of existing numbers, as above, and rings across regions, which leave fewer clues.
+- [Small rings amid fast growth](bugs/small-rings-amid-growth.md).
+
+There is one false alarm by design: a single live link can complete a ring whose other links came in a backfill.
