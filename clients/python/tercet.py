@@ -307,10 +307,12 @@ class Client:
             rows += itertools.chain.from_iterable(threads.map(lambda start: look_up(self._reader(), start), later))
         return _frame(rows, ["subscriber", "triangles", "contacts", "clustering"], at)
 
-    def surges(self, window_s=60, limit=20, max_contacts: int | None = None, at: Time | None = None):
-        answer = self._ask("/v1/surges", window_s=window_s, limit=limit, max_contacts=max_contacts, at=at)
+    def surges(self, window_s=60, limit=20, max_contacts: int | None = None, at: Time | None = None, prefix: int | str | None = None):
+        """The window is up to 900 s, or whole days up to 30, and attrs["since"] says where it began."""
+        digits = None if prefix is None else int(_id(str(prefix)))
+        answer = self._ask("/v1/surges", window_s=window_s, limit=limit, max_contacts=max_contacts, prefix=digits, at=at)
         frame = _frame(answer["subscribers"], ["subscriber", "closed"], answer["watermark"])
-        frame.attrs["cut_short"] = answer.get("cut_short", False)
+        frame.attrs.update(since=answer.get("since"), cut_short=answer.get("cut_short", False))
         if frame.attrs["cut_short"]:
             warnings.warn("the search for surges was cut short, so more subscribers may be within max_contacts; try a shorter window")
         return frame

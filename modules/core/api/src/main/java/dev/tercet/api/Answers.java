@@ -2,6 +2,9 @@ package dev.tercet.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Dates;
+import dev.tercet.model.DayWindow;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -23,6 +26,16 @@ public interface Answers {
 
     /** Unless the asker says otherwise, a number with more contacts ties nobody to anybody. */
     int USUAL_MAX_CONTACTS = 1_000;
+
+    /** Surges are ranked over seconds up to {@link #MAX_WINDOW_S}, or over whole days. */
+    static void requireWindowOfSurges(int windowS) {
+        if (!DayWindow.isOne(windowS) && (windowS < 1 || windowS > MAX_WINDOW_S)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "window_s must be from 1 to " + MAX_WINDOW_S + ", or up to " + DayWindow.MOST_DAYS
+                            + " whole days of " + DayWindow.DAY_S + ", not " + windowS);
+        }
+    }
 
     /** What every answer has. */
     interface Answer {
@@ -155,7 +168,15 @@ public interface Answers {
     /** In ascending order. The cursor is null for the first page. */
     ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment);
 
-    Surges surges(int windowS, int limit, Moment moment);
+    default Surges surges(int windowS, int limit, Moment moment) {
+        return surgesOfPrefix(windowS, limit, 0, moment);
+    }
+
+    /**
+     * @param windowS up to {@link #MAX_WINDOW_S}, or whole days up to 30, which begin at a UTC midnight
+     * @param prefix the digits with which the numbers must begin, or 0
+     */
+    Surges surgesOfPrefix(int windowS, int limit, long prefix, Moment moment);
 
     Rings rings(int windowS, int limit, Moment moment);
 

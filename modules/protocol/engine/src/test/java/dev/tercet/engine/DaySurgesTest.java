@@ -1,7 +1,7 @@
 package dev.tercet.engine;
 
-import static dev.tercet.tally.DayWindow.DAY_MILLIS;
-import static dev.tercet.tally.DayWindow.DAY_S;
+import static dev.tercet.model.DayWindow.DAY_MILLIS;
+import static dev.tercet.model.DayWindow.DAY_S;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +15,6 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Counter;
-import dev.tercet.query.Answerer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -134,7 +133,7 @@ class DaySurgesTest {
 
     private Answers.Surges surges(int windowS, long prefix) {
         Moment moment = Moment.atLeast(cluster.lastStamp());
-        return cluster.call("a-1", engine -> ((Answerer) engine.answers()).surges(windowS, 50, prefix, moment));
+        return cluster.call("a-1", engine -> engine.answers().surgesOfPrefix(windowS, 50, prefix, moment));
     }
 
     private Map<Long, Long> triangles() {

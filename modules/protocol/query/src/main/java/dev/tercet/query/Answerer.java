@@ -17,7 +17,6 @@ import dev.tercet.platform.Platform;
 import dev.tercet.query.Watermarks.Mark;
 import dev.tercet.reads.GraphClient;
 import dev.tercet.tally.Counts;
-import dev.tercet.tally.DayWindow;
 import dev.tercet.tally.Retention;
 import dev.tercet.tally.TallyCalls.Epochs;
 import java.time.LocalDate;
@@ -220,18 +219,8 @@ public final class Answerer implements Answers {
     }
 
     @Override
-    public Surges surges(int windowS, int limit, Moment moment) {
-        return surges(windowS, limit, 0, moment);
-    }
-
-    /** @param prefix the digits with which the numbers must begin, or 0 */
-    public Surges surges(int windowS, int limit, long prefix, Moment moment) {
-        if (!DayWindow.isOne(windowS) && (windowS < 1 || windowS > MAX_WINDOW_S)) {
-            throw new TercetException(
-                    ErrorCode.BAD_REQUEST,
-                    "window_s must be from 1 to " + MAX_WINDOW_S + ", or up to " + DayWindow.MOST_DAYS
-                            + " whole days of " + DayWindow.DAY_S + ", not " + windowS);
-        }
+    public Surges surgesOfPrefix(int windowS, int limit, long prefix, Moment moment) {
+        Answers.requireWindowOfSurges(windowS);
         requireWithin("limit", limit, 1, MAX_RANKED);
         requireWithin("prefix", prefix, 0, Numbers.MAX);
         requireHistory(moment);

@@ -1,6 +1,7 @@
 package dev.tercet.tally;
 
 import dev.tercet.model.CreditRows;
+import dev.tercet.model.DayWindow;
 import dev.tercet.model.RiceRows;
 import dev.tercet.model.Settings;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.model.DayWindow;
 import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;

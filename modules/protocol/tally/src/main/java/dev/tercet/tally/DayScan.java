@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.model.DayWindow;
 import dev.tercet.model.RiceRows;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;

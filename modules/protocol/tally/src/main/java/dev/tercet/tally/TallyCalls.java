@@ -1,6 +1,7 @@
 package dev.tercet.tally;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tercet.model.DayWindow;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 import java.util.List;

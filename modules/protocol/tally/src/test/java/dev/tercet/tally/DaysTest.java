@@ -1,6 +1,6 @@
 package dev.tercet.tally;
 
-import static dev.tercet.tally.DayWindow.DAY_MILLIS;
+import static dev.tercet.model.DayWindow.DAY_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Machine;
@@ -8,6 +8,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.CreditRows;
 import dev.tercet.model.Credits;
+import dev.tercet.model.DayWindow;
 import dev.tercet.model.PackedReader;
 import dev.tercet.model.RiceRows;
 import dev.tercet.platform.Platform;

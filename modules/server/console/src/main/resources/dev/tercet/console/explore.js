@@ -6,12 +6,13 @@ import {byId, copyLink, element} from './dom.js';
 import {poll} from './poll.js';
 import {RANKED, ringTable, showRings, showSurges, surgeTable} from './rankings.js';
 import {countWatermark, showRates, showRatesProblem} from './totals.js';
-import {WINDOWS_S, currentView, linkTo} from './view.js';
+import {LONGEST_SHORT_S, WINDOWS_S, currentView, linkTo} from './view.js';
 import {span} from './words.js';
 
 const RATES_EVERY_MS = 2_500;
 /** Surges and rings cost the cluster far more than a count, so only this page asks for them. */
 const RANKINGS_EVERY_MS = 5_000;
+const DAYS_EVERY_MS = 30_000;
 const HUB_CONTACTS = 1_000;
 
 let stops = [];
@@ -28,7 +29,7 @@ export function follow(view) {
     return;
   }
   showControls(view);
-  if (polled?.at !== view.at || polled.window !== view.window) pollAnswers(view);
+  if (polled?.at !== view.at || polled.window !== view.window || polled.prefix !== view.prefix) pollAnswers(view);
   drawnRing = null;
   byId('explore').classList.toggle('chosen', Boolean(view.number || view.ring || view.group));
   byId('explore').scrollTo(0, 0);
@@ -52,15 +53,16 @@ function pollAnswers(view) {
     const askAgain = limit => ask(path, {...question, limit});
     return {...await askAgain(RANKED + 1), askAgain};
   };
-  const surges = ranking('/v1/surges', {max_contacts: byId('hubs').checked ? null : HUB_CONTACTS});
+  const surges = ranking('/v1/surges', {max_contacts: byId('hubs').checked ? null : HUB_CONTACTS, prefix: view.prefix});
+  const rings = ranking('/v1/rings', {window_s: Math.min(view.window, LONGEST_SHORT_S)});
   stop();
   polled = view;
   ringTable.loading();
   surgeTable.loading();
   stops = [
     {everyMs: RATES_EVERY_MS, fetch: () => ask('/v1/history', {window_s: 300, points: 61, at}), show: showRates, fail: showRatesProblem},
-    {everyMs: RANKINGS_EVERY_MS, fetch: surges, show: showSurges, fail: problem => surgeTable.failToRefresh(problem)},
-    {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/rings'), show: showRingsAndLeader, fail: problem => ringTable.failToRefresh(problem)},
+    {everyMs: view.window > LONGEST_SHORT_S ? DAYS_EVERY_MS : RANKINGS_EVERY_MS, fetch: surges, show: showSurges, fail: problem => surgeTable.failToRefresh(problem)},
+    {everyMs: RANKINGS_EVERY_MS, fetch: rings, show: showRingsAndLeader, fail: problem => ringTable.failToRefresh(problem)},
   ].map(question => poll({...question, once: at !== null}));
 }
 
@@ -84,7 +86,8 @@ function drawLeadingRing() {
   }
 }
 
-function showControls({at, window: chosen}) {
+function showControls({at, prefix, window: chosen}) {
+  byId('prefix').value = prefix ? `+${prefix}` : '';
   byId('windows').replaceChildren(...WINDOWS_S.map(seconds =>
     element('a', {href: linkTo({window: seconds}), ariaCurrent: seconds === chosen}, span(seconds))));
   byId('pin').textContent = at ? 'Go live' : 'Hold';
@@ -99,4 +102,5 @@ function pinnedLink() {
 
 byId('pin').onclick = () => location.assign(currentView().at ? linkTo({at: null}) : pinnedLink());
 byId('share').onclick = () => copyLink(pinnedLink());
+byId('prefix').onchange = () => location.assign(linkTo({prefix: byId('prefix').value.replace(/^00|\D/g, '') || null}));
 byId('hubs').onchange = () => pollAnswers(currentView());

@@ -4,8 +4,8 @@ import {MAX_LIMIT} from './api.js';
 import {byId, element} from './dom.js';
 import {numberLink} from './parts.js';
 import {Table} from './table.js';
-import {currentView, linkTo} from './view.js';
-import {clock, phone, span, whole} from './words.js';
+import {LONGEST_SHORT_S, currentView, linkTo} from './view.js';
+import {clock, minute, phone, span, whole} from './words.js';
 
 const closed = {
   title: 'Triangles closed',
@@ -31,8 +31,8 @@ function show(table, name, field, answer, nothing) {
   const hasMore = rows.length > RANKED;
   const empty = isCutShort
     ? 'So many hubs closed triangles that nobody else could be ranked. Tick Hubs, or choose a shorter window.'
-    : `${nothing} in the last ${span(currentView().window)}.`;
-  const note = `${clock(since)} to ${clock(watermark)}${hasMore ? `, top ${RANKED}` : ''}${isCutShort ? ', cut short by hubs' : ''}`;
+    : `${nothing} in the last ${span(Math.min(currentView().window, field === 'rings' ? LONGEST_SHORT_S : Infinity))}.`;
+  const note = `${watermark - since > 3_600_000 ? `since ${minute(since)}` : `${clock(since)} to ${clock(watermark)}`}${hasMore ? `, top ${RANKED}` : ''}${isCutShort ? ', cut short by hubs' : ''}`;
   const all = async () => {
     const {[field]: longest, cut_short: isStillShort} = hasMore ? await askAgain(MAX_LIMIT) : answer;
     return {rows: longest, extent: isStillShort || longest.length === MAX_LIMIT ? `only the top ${longest.length}` : null};

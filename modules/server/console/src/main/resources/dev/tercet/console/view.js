@@ -1,6 +1,8 @@
 // What is being looked at lives in the address's fragment, so that Back works and any view can be shared.
 
-export const WINDOWS_S = [10, 60, 300, 900];
+export const WINDOWS_S = [10, 60, 300, 900, 86_400, 604_800, 2_592_000];
+/** Rings are sought in no longer window than this. */
+export const LONGEST_SHORT_S = 900;
 const DEFAULTS = {page: 'inbox', folder: 'new', order: 'score', window: 60};
 const PAGES = ['inbox', 'explore', 'watch', 'lists', 'operations'];
 const FOLDERS = ['new', 'mine', 'team', 'fraud', 'benign'];
@@ -28,6 +30,7 @@ export function currentView() {
     ring: members('ring'),
     group: members('group'),
     on: given.get('on')?.match(/^\d{4}-\d\d-\d\d$/)?.[0] ?? null,
+    prefix: number('prefix'),
     window: number('window') ?? DEFAULTS.window,
     at: number('at'),
   };
@@ -42,8 +45,8 @@ function link(view) {
 export const linkTo = changes => link({...currentView(), ...changes});
 
 export function linkToNumber(number) {
-  const {window, at} = currentView();
-  return link({page: 'explore', number, window, at});
+  const {window, prefix, at} = currentView();
+  return link({page: 'explore', number, window, prefix, at});
 }
 
 export const linkToGroup = group => link({page: 'explore', group, at: currentView().at});

@@ -13,7 +13,7 @@ export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? '
 export const bytes = value => `${d3.format('.3~s')(value).replace(/([a-zA-Z]?)$/, ' $1')}B`;
 export const phone = number => `+${number}`;
 export const lastDigits = number => `…${String(number).slice(-4)}`;
-export const span = seconds => (seconds % 60 ? `${seconds} s` : `${seconds / 60} min`);
+export const span = seconds => (seconds % 60 ? `${seconds} s` : seconds % 86_400 ? `${seconds / 60} min` : `${seconds / 86_400} d`);
 
 export function age(millis) {
   const seconds = Math.max(0, millis) / 1000;

@@ -39,6 +39,10 @@ final class AnswerEndpoints {
         Answers.Answer ask(Exchange exchange, Parameters given, Moment moment);
     }
 
+    private interface Ranking {
+        Answers.Surges top(int places, Moment moment);
+    }
+
     private final Answers answers;
     private final Alerts alerts;
     private final Floors floors;
@@ -73,7 +77,8 @@ final class AnswerEndpoints {
                 route("/v1/subscribers/{number}/days", search(this::days)).taking("days"),
                 route("/v1/group", search(this::group)).taking("numbers", "on"),
                 route("/v1/near", search(this::near), Role.ANALYST).taking("numbers", "alert", "limit", "max_contacts"),
-                route("/v1/surges", search(this::surges), Role.ANALYST).taking("window_s", "limit", "max_contacts"),
+                route("/v1/surges", search(this::surges), Role.ANALYST)
+                        .taking("window_s", "limit", "prefix", "max_contacts"),
                 route("/v1/rings", search(this::rings), Role.ANALYST).taking("window_s", "limit"),
                 route("/v1/history", this::history).taking("number", "window_s", "points"),
                 route("/v1/changes", search(this::changes), Role.SERVICE).taking("since", "limit", "cursor"),
@@ -245,10 +250,13 @@ final class AnswerEndpoints {
 
     private Answers.Answer surges(Exchange exchange, Parameters given, Moment moment) {
         int limit = given.count("limit", RANKED, Answers.MAX_LIMIT);
+        int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);
+        Answers.requireWindowOfSurges(windowS);
+        long prefix = given.has("prefix") ? given.subscriber("prefix") : 0;
+        Ranking ranking = (places, when) -> answers(exchange).surgesOfPrefix(windowS, places, prefix, when);
         Answers.Surges surges = given.has("max_contacts")
-                ? surgesWithoutHubs(
-                        exchange, windowS(given), limit, given.integer("max_contacts", 1, Long.MAX_VALUE), moment)
-                : answers(exchange).surges(windowS(given), limit, moment);
+                ? surgesWithoutHubs(exchange, ranking, limit, given.integer("max_contacts", 1, Long.MAX_VALUE), moment)
+                : ranking.top(limit, moment);
         record(
                 exchange,
                 "surges",
@@ -258,16 +266,14 @@ final class AnswerEndpoints {
 
     /** The hubs are taken out of the ranking as far down as it can be followed, so the rest is exact but may be cut short. */
     private Answers.Surges surgesWithoutHubs(
-            Exchange exchange, int windowS, int limit, long maxContacts, Moment moment) {
-        Answers.Surges top = answers(exchange).surges(windowS, Answers.MAX_LIMIT, moment);
+            Exchange exchange, Ranking ranking, int limit, long maxContacts, Moment moment) {
+        Answers.Surges top = ranking.top(Answers.MAX_LIMIT, moment);
         Moment same = new Moment(moment.local(), 0, top.watermark(), moment.timeoutMs());
         List<Answers.Surge> found = new ArrayList<>(withoutHubs(exchange, top.subscribers(), maxContacts, same));
         boolean hasMore = top.subscribers().size() == Answers.MAX_LIMIT;
         try {
             if (hasMore && found.size() < limit) {
-                List<Answers.Surge> all = answers(exchange)
-                        .surges(windowS, Answers.MAX_RANKED, same)
-                        .subscribers();
+                List<Answers.Surge> all = ranking.top(Answers.MAX_RANKED, same).subscribers();
                 for (int from = Answers.MAX_LIMIT;
                         from < all.size() && found.size() < limit;
                         from += Answers.MAX_SUBSCRIBERS) {
@@ -297,8 +303,11 @@ final class AnswerEndpoints {
     }
 
     private Answers.Answer rings(Exchange exchange, Parameters given, Moment moment) {
-        Answers.Rings rings =
-                answers(exchange).rings(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
+        Answers.Rings rings = answers(exchange)
+                .rings(
+                        given.count("window_s", WINDOW_S, Answers.MAX_WINDOW_S),
+                        given.count("limit", RANKED, Answers.MAX_LIMIT),
+                        moment);
         record(
                 exchange,
                 "rings",
@@ -324,9 +333,5 @@ final class AnswerEndpoints {
 
     private void record(Exchange exchange, String action, List<Long> numbers) {
         audit.lookUp(exchange, action, numbers);
-    }
-
-    private static int windowS(Parameters given) {
-        return given.count("window_s", WINDOW_S, Answers.MAX_WINDOW_S);
     }
 }

@@ -154,6 +154,15 @@ class AlertsTest extends Served {
     }
 
     @Test
+    void surgesTakeDaysAndAPrefix() throws IOException {
+        JsonNode week =
+                get("/v1/surges?window_s=604800&prefix=47&max_contacts=4").json();
+        assertThat(week.get("watermark").asLong() - week.get("since").asLong()).isEqualTo(604_800_000);
+        assertThat(week.at("/subscribers/0/subscriber").asLong()).isEqualTo(4771);
+        assertThat(get("/v1/surges?prefix=047").status()).isEqualTo(400);
+    }
+
+    @Test
     void surgesLookPastTheHubsOrSayThatTheyWereCutShort() throws IOException {
         cluster.hubs = 2_020;
         JsonNode whole = get("/v1/surges?max_contacts=4").json();

@@ -168,14 +168,14 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public Surges surges(int windowS, int limit, Moment moment) {
+    public Surges surgesOfPrefix(int windowS, int limit, long prefix, Moment moment) {
         long at = resolve(moment);
         return new Surges(
                 at,
                 at - 1000L * windowS,
                 LongStream.rangeClosed(-hubs, 0)
                         .limit(limit)
-                        .mapToObj(place -> new Surge(place == 0 ? 71 : place, limit - place))
+                        .mapToObj(place -> new Surge(place == 0 ? 100 * prefix + 71 : place, limit - place))
                         .toList());
     }
 

@@ -37,8 +37,8 @@ record BridgedAnswers(Bridge bridge, BooleanSupplier hasClientGone) implements A
     }
 
     @Override
-    public Surges surges(int windowS, int limit, Moment moment) {
-        return bridge.call(hasClientGone, backend -> backend.answers().surges(windowS, limit, moment));
+    public Surges surgesOfPrefix(int windowS, int limit, long prefix, Moment moment) {
+        return bridge.call(hasClientGone, backend -> backend.answers().surgesOfPrefix(windowS, limit, prefix, moment));
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.tercet.backup;
 
-import static dev.tercet.tally.DayWindow.DAY_MILLIS;
+import static dev.tercet.model.DayWindow.DAY_MILLIS;
 
 import dev.tercet.api.ExportTable;
 

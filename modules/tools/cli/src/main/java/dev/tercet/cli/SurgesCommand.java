@@ -13,14 +13,19 @@ final class SurgesCommand extends Question<Answers.Surges> {
     @Mixin
     private Window window;
 
+    @Option(
+            names = "--prefix",
+            paramLabel = "DIGITS",
+            converter = SubscriberNumber.AsWritten.class,
+            description = "Only numbers that begin so, such as 47.")
+    private long prefix;
+
     @Option(names = "--max-contacts", paramLabel = "N", description = "Leave out the hubs, which have more contacts.")
     private @Nullable Long maxContacts;
 
     @Override
     Answers.Surges ask(TercetClient client, Moment moment) {
-        return maxContacts == null
-                ? client.surges(window.seconds, window.limit, moment)
-                : client.surges(window.seconds, window.limit, maxContacts, moment);
+        return client.surges(window.seconds, window.limit, prefix, maxContacts, moment);
     }
 
     @Override

@@ -87,13 +87,18 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     @Override
-    public Surges surges(int windowS, int limit, Moment moment) {
-        return ask("/v1/surges?window_s=" + windowS + "&limit=" + limit, moment, Surges.class, Surges::watermark);
+    public Surges surgesOfPrefix(int windowS, int limit, long prefix, Moment moment) {
+        return surges(windowS, limit, prefix, null, moment);
     }
 
     /** Leaves out those who have more contacts. See {@link Surges#cutShort}. */
     public Surges surges(int windowS, int limit, long maxContacts, Moment moment) {
-        String target = "/v1/surges?window_s=" + windowS + "&limit=" + limit + "&max_contacts=" + maxContacts;
+        return surges(windowS, limit, 0, maxContacts, moment);
+    }
+
+    public Surges surges(int windowS, int limit, long prefix, @Nullable Long maxContacts, Moment moment) {
+        String target = "/v1/surges?window_s=" + windowS + "&limit=" + limit + (prefix == 0 ? "" : "&prefix=" + prefix)
+                + (maxContacts == null ? "" : "&max_contacts=" + maxContacts);
         return ask(target, moment, Surges.class, Surges::watermark);
     }
 

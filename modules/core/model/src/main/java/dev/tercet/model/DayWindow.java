@@ -1,4 +1,4 @@
-package dev.tercet.tally;
+package dev.tercet.model;
 
 /** The rule for surges over whole UTC days. */
 public final class DayWindow {
