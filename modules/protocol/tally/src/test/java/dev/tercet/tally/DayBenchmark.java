@@ -1,10 +1,11 @@
 package dev.tercet.tally;
 
-import static dev.tercet.tally.DayWindow.DAY_MILLIS;
+import static dev.tercet.model.DayWindow.DAY_MILLIS;
 
 import dev.tercet.jvm.FileDisk;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.model.Credits;
+import dev.tercet.model.DayWindow;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.ReadBudget;
