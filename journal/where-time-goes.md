@@ -79,3 +79,43 @@ We also thought of longer epochs as the cure. But stamps must be right within 2 
 ## With racing twins
 
 **Do racing twins, a shadow that does not compute, the sweep of one lap and roles that leave slow nodes end that collapse, with default settings? What is last then?** Crowded hosts and teams of this size exist only on the rented machines, so it takes the same 120.
+
+This is `07a20936` with seed 8, which chose 12 parts and a budget of about 9 GB by itself. The hosts were about as crowded: they took 0.45 cores on average, and over one from 11 machines. **The collapse is gone, but 2M/s were not held.**
+
+| Offered | Seconds | Taken, M/s | Refusals | Record to answer: median, p99, s | Oldest T, s | Copies between sites |
+|---|--:|--:|--:|--:|--:|--:|
+| Up to 2M/s, from cold caches | 90 | 1.31 | 1,222 | 3.3, 19 | 6.2 | 2.9 |
+| 2M/s, with a backlog at the producers | 303 | 1.32 | 469,989 | 51, 110 | 26.6 | 3.0 |
+| Up to 6M/s | 123 | 1.65 | 10,330 | 13, 32 | 28.6 | 3.7 |
+
+Its best quarter of a minute took about 3.5M/s, against the disks' limit of 50. These tables cover the second step, with 521 epochs. A part has passed a step once the first of its replicas has.
+
+| Step | Of | The typical epoch: half, 90%, last, ms | The slowest 1%: half, 90%, last | Limit |
+|---|--:|--:|--:|--:|
+| Sealed | 10 lanes | 123, 186, 186 | 158, 1,146, 1,146 | 165 |
+| Begun | 60 parts | 372, 2,730, 2,743 | 2,492, 13,729, 13,807 | 290 |
+| Closed | 60 parts | 783, 3,231, 3,263 | 2,880, 14,216, 14,225 | 330 |
+| Tallied | 60 parts | 3,413, 3,622, 3,692 | 14,722, 15,069, 15,240 | 455 |
+| Published | | **4,278** | **21,034** | **630** |
+
+Under an overload, admission lets the slowest team fall about 3 s behind, so the last column of a step shows that allowance. The typical team needed 410 ms for an epoch, against a limit of 40.
+
+| A machine's time | Mean | The most |
+|---|--:|--:|
+| Computing: cores that the node used, of four | 0.60 | 1.10 |
+| Cores that its host took | 0.45 | 2.03 |
+| Sending, MB/s | 3.1 | 8.7 |
+| On disk: share of the time with a request in flight | 16% | 32% |
+| Reads a second, and the ms that one took | 9,000, 2.2 | 17,000, 13 |
+| Its leaders, in percent of one: their own work | 27 | 59 |
+| Waiting for their teams' letters | 28 | 62 |
+| Waiting for the lanes | 25 | 47 |
+
+The leaders' rows add up to under 100, since some machines led nothing. **The machines still mostly waited, and for these reasons.**
+
+1. **Whole sites seemed out of reach, four times in ten minutes, for 8 to 22 s each.** No link had failed. A site's speaker now changes whenever its host is crowded, and two speakers that had missed each other then tried the other site's 24 nodes in turn, one a second. That made the oldest T. Lanes changed their leaders as readily, once three times in four seconds.
+2. **Only 2 to 7 of a team's 12 parts raced,** and fewer as the team became busy, which is when it matters. So the slowest member still set the pace, with twice the median's own work and at times ten times as much.
+3. **A part's own work is 5 to 7 µs a record, and little of it runs side by side.** With half as many parts, a leader has twice the records, while three of its four cores are idle. A read took 2.2 ms, where an idle disk needs 0.1.
+4. **An epoch with a step of the sweep still takes twice as long** as another, 440 to 590 ms. It adds about 110 ms to the median part's own work.
+
+Half as many parts were meant to pay for racing. Where few parts race, they only halve the machines that work. The run cost 168 core-hours.
