@@ -65,7 +65,6 @@ class StragglersTest {
             }
         });
 
-        System.out.println(service);
         assertThat(service.p99Millis()).as("the goal for the p99").isLessThanOrEqualTo(GOAL_MILLIS);
         assertThat(service.refusals()).isZero();
     }

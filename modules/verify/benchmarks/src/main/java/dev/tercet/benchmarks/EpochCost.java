@@ -6,7 +6,7 @@ import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
-import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import java.util.Map;
@@ -42,7 +42,7 @@ public final class EpochCost {
 
     public static void main(String[] args) {
         int nodesPerSite = Integer.parseInt(args[0]) / SITES;
-        int parts = args.length > 1 ? Integer.parseInt(args[1]) : Math.min(nodesPerSite, Settings.MAX_PARTS);
+        int parts = args.length > 1 ? Integer.parseInt(args[1]) : Topology.partsFor(nodesPerSite);
         try (World world = new World(1, FailoverTrial.referenceNetwork(nodesPerSite, parts))) {
             new EpochCost(world).run();
         }
