@@ -71,17 +71,33 @@ final class Election {
 
     /** Whether this replica should be hot even if its twin is ready. */
     boolean needsBoth() {
-        return race.isAllowed() && (leads || race.isWanted());
+        return race.isAllowed() && (leads || race.wantsItHot());
+    }
+
+    /** A twin that copies from a slow leader trails the other site as far as that one does, and is no less fit to lead. */
+    boolean couldJoinRace(long applied) {
+        return race.isWanted()
+                && behindMillis(applied) <= tuning.fallenBehindMillis
+                && leadingTwin()
+                        .filter(twin -> behindMillis(twin, applied) <= tuning.joiningMillis)
+                        .isPresent();
+    }
+
+    private Optional<GraphReport> leadingTwin() {
+        return readyAt(state.site(), part)
+                .filter(replica -> !isSelf(replica) && replica.report().lead().leads())
+                .map(From::report)
+                .findFirst();
+    }
+
+    private long behindMillis(GraphReport twin, long applied) {
+        return (twin.applied() - applied) * state.record().settings().epochMs();
     }
 
     private boolean shouldRun(long applied, long waitingMillis) {
         long now = platform.scheduler().monotonicMillis();
-        List<From<GraphReport>> ready = readyAt(state.site(), part).toList();
-        boolean isFirst = isSelf(ready.getFirst());
-        Optional<GraphReport> twin = ready.stream()
-                .filter(replica -> !isSelf(replica) && replica.report().lead().leads())
-                .map(From::report)
-                .findFirst();
+        boolean isFirst = isSelf(readyAt(state.site(), part).findFirst().orElseThrow());
+        Optional<GraphReport> twin = leadingTwin();
         if (twin.isEmpty()) {
             lingersUntilMillis = now + tuning.lingerMillis;
             return isFirst || leads;
@@ -90,8 +106,7 @@ final class Election {
         if (!isFirst && !lingers && !race.isWanted()) {
             return false;
         }
-        long behindMillis =
-                (twin.get().applied() - applied) * state.record().settings().epochMs();
+        long behindMillis = behindMillis(twin.get(), applied);
         if (!leads) {
             boolean joins = !sittingOut.isWaiting() && behindMillis <= tuning.joiningMillis;
             if (joins) {

@@ -274,7 +274,7 @@ final class GraphReplica implements HostedParts.Replica {
         }
         long applied = applied();
         boolean isNear = readiness.isReady(
-                election.behindMillis(applied),
+                reported != State.READY && election.couldJoinRace(applied) ? 0 : election.behindMillis(applied),
                 election.behindMillis(store.logged()),
                 standing.delayMillis(),
                 reported == State.READY ? !election.shouldGiveWay() : !election.hasOtherReadyReplicaHere());

@@ -25,6 +25,7 @@ import java.util.Queue;
  *   <li>while the other replica is much slower than its team mates, whose machines then have nothing better to do.
  * </ul>
  *
+ * A team with less time to spare keeps its twins <i>warm</i>: they only follow, but in memory, and so can join at once.
  * Each replica decides for itself, and a wrong guess cannot change a result (journal/racing.md).
  */
 final class Race {
@@ -47,6 +48,7 @@ final class Race {
 
     private final Queue<Spell> recent = new ArrayDeque<>();
 
+    private boolean staysWarm;
     private boolean hasTimeToSpare;
     private Optional<String> loadedTwin = Optional.empty();
     private int slowSpells;
@@ -80,13 +82,18 @@ final class Race {
                         || scheduler.monotonicMillis() < helpsUntilMillis && fitness != Fitness.STOPPING);
     }
 
+    /** Whether the replica should be hot, so that it could race. */
+    boolean wantsItHot() {
+        return isWanted() || isAllowed() && staysWarm && peers.fitness(state.self()) == Fitness.FIT;
+    }
+
     /**
      * To be called several times a second.
      *
      * @param hasCache whether this node could cache the part beside its other work
      */
     void review(boolean hasCache) {
-        if (efforts.millisSinceLook() >= tuning.spellMillis && isAllowed()) {
+        if (efforts.millisSinceLook() >= tuning.raceSpellMillis && isAllowed()) {
             List<Effort> team = efforts.look(state.record().layout().partsOf(part.duty()));
             List<Effort> twins =
                     team.stream().filter(effort -> effort.part().equals(part)).toList();
@@ -96,16 +103,20 @@ final class Race {
             Optional<Effort> twin = twins.stream()
                     .filter(effort -> !effort.node().equals(state.self()))
                     .findFirst();
-            Optional<Effort> slower = twin.filter(other -> isSlower(other, team));
-            slowSpells = slower.isPresent() ? slowSpells : 0;
-            // A spell in which it mostly waited, perhaps for a lane on its own machine, clears nothing.
-            if (slower.filter(other -> other.own() > tuning.holdingUpShare).isPresent()
-                    && ++slowSpells >= tuning.slowSpells) {
-                help();
-            }
+            twin.ifPresent(leader -> reviewTwin(leader, team));
             loadedTwin = twin.filter(this::isWorthRacing).map(Effort::node);
         }
         if (loadedTwin.filter(node -> peers.fitness(node) == Fitness.SLOW).isPresent()) {
+            help();
+        }
+    }
+
+    /** A spell clears nothing if no report came in it, or the leader mostly waited, perhaps for a lane on its own machine. */
+    private void reviewTwin(Effort leader, List<Effort> team) {
+        if (!isSlower(leader, team)) {
+            slowSpells = leader.bytesPerS() > 0 ? 0 : slowSpells;
+        } else if (leader.own() > tuning.holdingUpShare
+                && ++slowSpells >= (staysWarm ? tuning.joiningSpells : tuning.wakingSpells)) {
             help();
         }
     }
@@ -128,15 +139,17 @@ final class Race {
         double own = recent.stream().mapToDouble(Spell::usualOwn).average().orElseThrow();
         long loaded =
                 recent.stream().map(Spell::faster).filter(this::isWorthRacing).count();
-        if (hasTimeToSpare && busy > tuning.overloadedShare && own > tuning.overworkedShare) {
+        if (staysWarm && busy > tuning.overloadedShare && own > tuning.overworkedShare) {
             saving.fail();
         }
         // One burst of records wakes nobody, and one gap ends no race.
-        boolean begins =
-                loaded == recent.size() && own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
-        hasTimeToSpare = (hasTimeToSpare ? loaded > 0 : begins)
+        boolean isLoaded = loaded > (staysWarm ? 0 : recent.size() / 2);
+        boolean couldRace = own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
+        staysWarm = isLoaded
+                && (staysWarm || couldRace || busy < tuning.warmShare)
                 && !saving.isWaiting()
                 && state.record().topology().nodeNames(state.site()).size() >= tuning.leastRacingNodes;
+        hasTimeToSpare = staysWarm && (hasTimeToSpare || couldRace);
     }
 
     private boolean isWorthRacing(Effort effort) {

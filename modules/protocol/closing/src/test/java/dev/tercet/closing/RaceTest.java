@@ -88,6 +88,24 @@ class RaceTest {
     }
 
     @Test
+    void aTeamWithLittleTimeToSpareKeepsItsTwinsWarmAndTheyJoinAtOnce() {
+        rig.stopRecords();
+        rig.world.runFor(15_000);
+        rig.world.machines().forEach(machine -> machine.setSlowness(7));
+        rig.resumeRecords();
+        rig.world.runFor(10_000);
+        assertThat(spareComputes()).isFalse();
+        long wakings = rig.count(Counter.GRAPH_WAKINGS, List.of(SPARE));
+
+        rig.world.machine("a-1").setSlowness(70);
+        rig.world.runFor(500);
+
+        assertThat(spareComputes()).isTrue();
+        assertThat(rig.count(Counter.GRAPH_WAKINGS, List.of(SPARE))).isEqualTo(wakings);
+        rig.world.machines().forEach(machine -> machine.setSlowness(1));
+    }
+
+    @Test
     void itEndsWhenTheRecordsDo() {
         rig.stopRecords();
 

@@ -74,6 +74,7 @@ final class Rig implements AutoCloseable {
     private long checked;
     private long lastSealed = Long.MAX_VALUE;
     private long emptyAfter = Long.MAX_VALUE;
+    private long emptyThrough = Long.MAX_VALUE;
     private int boots;
 
     Rig(long seed) {
@@ -137,6 +138,10 @@ final class Rig implements AutoCloseable {
 
     void stopRecords() {
         emptyAfter = now();
+    }
+
+    void resumeRecords() {
+        emptyThrough = now();
     }
 
     /** All credits through this epoch have come, and were right. */
@@ -209,7 +214,8 @@ final class Rig implements AutoCloseable {
 
     /** Every fifth epoch is empty, and the next has one record, so that most parts get none. */
     private Edges records(int site, long epoch) {
-        int count = epoch > emptyAfter || epoch % 5 == 0 ? 0 : epoch % 5 == 1 ? site : RECORDS;
+        int count =
+                (epoch > emptyAfter && epoch <= emptyThrough) || epoch % 5 == 0 ? 0 : epoch % 5 == 1 ? site : RECORDS;
         Random random = new Random(31 * (2 * epoch + site) + seed);
         Edges records = new Edges(count);
         for (int i = 0; i < count; i++) {

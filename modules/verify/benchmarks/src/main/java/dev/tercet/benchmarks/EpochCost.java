@@ -7,7 +7,6 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Topology;
-import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import java.util.Map;
 import java.util.Objects;

@@ -92,17 +92,26 @@ public final class ClosingTuning extends DerivedSection {
     /** It is at most this long, since a waking may also have waited for a repair. */
     public final long mostAwakeMillis = 4 * deadlines.freshMillis;
 
-    /** The leaders' times are compared over spells of this length. Gossip blurs shorter ones. */
+    /** A node compares its leaders with their twins over spells of this length. Gossip blurs shorter ones. */
     public final long spellMillis = 1_000;
 
     /** A leader can hold its team up only if it works for at least this share of a spell. */
     public final double holdingUpShare = 0.4;
 
-    /** It must do so in so many spells, and keep pace in none between them, since one may hold a pause of the collector, or a burst of rewrites. */
+    /** Its node is slow once it has lost more than so many spells, since one may hold a burst of rewrites. */
     public final int slowSpells = 2;
 
+    /** A twin compares its leader with the team over these shorter spells, since a needless race costs little. */
+    public final long raceSpellMillis = 350;
+
+    /** If it is warm, it joins once the leader has held the team up in so many, and kept pace in none between them. */
+    public final int joiningSpells = 2;
+
+    /** Otherwise it wakes after so many. */
+    public final int wakingSpells = 4;
+
     /** Its twin then races it for at least this long. */
-    public final long helpsTwinMillis = 10_000;
+    public final long helpsTwinMillis = 6_000;
 
     /** At a smaller site a twin races only for a slow leader. Few machines rarely have a straggler, and all would pay. */
     public final int leastRacingNodes = shrink(4, 3);
@@ -116,14 +125,17 @@ public final class ClosingTuning extends DerivedSection {
     /** The same if the race takes cache that lookups need, since a leader may then take four times as long. */
     public final double spareShareWithoutCache = 0.15;
 
-    /** They stop when the team is busy for more than this share of its time. */
+    /** Twins stay warm, which costs about a tenth more processor time, once the team is busy for less than this share. */
+    public final double warmShare = 0.8;
+
+    /** Both end when the team is busy for more than this share of its time. */
     public final double overloadedShare = 0.93;
 
     /** But only if the median leader works for more than this share. Otherwise the race is not what takes the time. */
     public final double overworkedShare = 0.45;
 
-    /** Both are measured over so many spells, which outlast the backlog of a lane's failover. */
-    public final int spareSpells = 5;
+    /** These are measured over so many of the twins' spells, which outlast the backlog of a lane's failover. */
+    public final int spareSpells = 12;
 
     /** After an overload they do not race for this long. */
     public final long savingMillis = shrink(60_000, 5_000);
