@@ -264,10 +264,7 @@ final class Gossip {
             peers.promptness().answered(node, roundTripMillis);
         } else {
             contacts.get(site).replied(roundTripMillis);
-            // Another node's idea of its leader may be out of date, so only a node that names itself is believed.
-            if (reply.siteLeader.equals(node)) {
-                contacts.get(site).heardLeader(node);
-            }
+            contacts.get(site).heardOfLeader(reply.siteLeader, node);
         }
     }
 

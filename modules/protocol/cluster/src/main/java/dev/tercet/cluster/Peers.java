@@ -127,6 +127,13 @@ public final class Peers {
         return unfit.getOrDefault(node, crawling.contains(node) ? Fitness.SLOW : Fitness.FIT);
     }
 
+    /** The same for roles whose move causes a pause. Those leave a crawling node only if it {@linkplain Pulse#shedsRoles asks}. */
+    public Fitness fitnessForRoles(String node) {
+        boolean sheds = crawling.contains(node)
+                && report(node).filter(report -> report.pulse().shedsRoles()).isPresent();
+        return unfit.getOrDefault(node, sheds ? Fitness.SLOW : Fitness.FIT);
+    }
+
     /** Whether the node is a neighbour that owes this one a reply, and is far later with it than is usual. */
     public boolean hasStalled(String node) {
         return promptness.hasStalled(node);
@@ -148,12 +155,12 @@ public final class Peers {
 
     /** Whether the node should do work that a neighbour could: none that is staying at its site is fitter. */
     public boolean isPreferred(String node) {
-        Fitness own = fitness(node);
+        Fitness own = fitnessForRoles(node);
         Heard last = byName.get(node);
         return own == Fitness.FIT
                 || last == null
                 || liveNodes(last.site).stream()
-                        .noneMatch(other -> fitness(other).compareTo(own) < 0
+                        .noneMatch(other -> fitnessForRoles(other).compareTo(own) < 0
                                 && !state.record().isLeaving(other));
     }
 

@@ -10,6 +10,10 @@ final class SiteContact {
     private final Scheduler scheduler;
     private final ClusterTuning tuning;
     private @Nullable String target;
+
+    /** How far the search through the site's nodes has got, while the target is a leader that one of them has named. */
+    private @Nullable String searched;
+
     private long targetSinceMillis;
     private long repliedMillis;
     private int roundTripMillis = -1;
@@ -19,12 +23,15 @@ final class SiteContact {
         this.tuning = tuning;
     }
 
-    /** The site's leader, or while that is silent, each of its nodes in turn. */
+    /** The site's leader, or while that is silent, each of its nodes in turn, and between them whom they take for the leader. */
     String target(List<String> nodes) {
         if (target == null
                 || !nodes.contains(target)
                 || scheduler.monotonicMillis() - targetSinceMillis > tuning.retargetMillis) {
-            target = nodes.get(target == null ? 0 : (nodes.indexOf(target) + 1) % nodes.size());
+            String silent = target;
+            int next = silent == null ? 0 : nodes.indexOf(searched == null ? silent : searched) + 1;
+            target = nodes.get((nodes.get(next % nodes.size()).equals(silent) ? next + 1 : next) % nodes.size());
+            searched = null;
             targetSinceMillis = scheduler.monotonicMillis();
         }
         return target;
@@ -32,7 +39,21 @@ final class SiteContact {
 
     void heardLeader(String node) {
         target = node;
+        searched = null;
         targetSinceMillis = scheduler.monotonicMillis();
+    }
+
+    /**
+     * The node's idea may be out of date, so the search goes on if that leader stays silent. Without this, two leaders that
+     * had missed each other would meet only after trying every node.
+     */
+    void heardOfLeader(String leader, String from) {
+        if (leader.equals(from)) {
+            heardLeader(leader);
+        } else if (from.equals(target)) {
+            heardLeader(leader);
+            searched = from;
+        }
     }
 
     void replied(int afterMillis) {

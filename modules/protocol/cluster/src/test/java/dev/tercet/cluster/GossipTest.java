@@ -144,7 +144,14 @@ class GossipTest {
 
     @Test
     void aNodeThatCrawlsGivesItsRolesAwayUntilItHasRecovered() {
-        world.machine("b-1").setSlowness(20);
+        world.machine("b-1").setSlowness(15);
+        world.runFor(3_000);
+        assertThat(cluster.at("a-2").peers().fitness("b-1")).isEqualTo(Fitness.SLOW);
+        assertThat(cluster.running())
+                .as("a mild crawl moves no role")
+                .allMatch(node -> node.peers().isPreferred("b-1"));
+
+        world.machine("b-1").setSlowness(40);
         world.runFor(3_000);
         assertThat(cluster.running()).allMatch(node -> !node.peers().isPreferred("b-1"));
         assertThat(cluster.at("b-1").peers().siteLeader()).isEqualTo("b-2");
@@ -172,8 +179,21 @@ class GossipTest {
             crowded.forEach(node -> large.world.machine(node).setSlowness(10));
             large.world.runFor(3_000);
             Peers peers = large.at("b-3").peers();
-            assertThat(peers.liveNodes(0).stream().filter(node -> !peers.isPreferred(node)))
+            assertThat(peers.liveNodes(0).stream().filter(node -> peers.fitness(node) == Fitness.SLOW))
                     .isEqualTo(crowded);
+        }
+    }
+
+    @Test
+    void theLeadersOfLargeSitesFindEachOtherAgainAtOnce() {
+        try (Gossipers large = new Gossipers(2, 12, Map.of())) {
+            large.world.cutLink(0, 1);
+            large.world.runFor(1_500);
+            large.world.heal();
+            large.throughout(
+                    12_000,
+                    () -> assertThat(large.running())
+                            .allMatch(node -> node.peers().missingSites().isEmpty()));
         }
     }
 

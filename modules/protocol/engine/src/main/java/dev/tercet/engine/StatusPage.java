@@ -194,7 +194,7 @@ final class StatusPage {
                 .collect(Collectors.toCollection(ArrayList::new));
         if (report.fitness() != Fitness.FIT) {
             roles.addFirst(report.fitness().role());
-        } else if (report.pulse().crawls()) {
+        } else if (report.pulse().shedsRoles()) {
             roles.addFirst(Fitness.SLOW.role());
         }
         long lagMillis = report.tallies().stream()

@@ -130,12 +130,12 @@ final class Assignment {
 
     /** A node that is slow or stopping leads only while no fitter neighbour can. */
     private boolean mayLead(String node) {
-        Fitness fitness = peers.fitness(node);
+        Fitness fitness = peers.fitnessForRoles(node);
         return canWrite(node)
                 && (fitness == Fitness.FIT
                         || peers.liveNodes(state.record().topology().siteOf(node)).stream()
-                                .noneMatch(other ->
-                                        canWrite(other) && peers.fitness(other).compareTo(fitness) < 0));
+                                .noneMatch(other -> canWrite(other)
+                                        && peers.fitnessForRoles(other).compareTo(fitness) < 0));
     }
 
     /** A node that is leaving writes only while no neighbour that is staying can. */

@@ -316,7 +316,7 @@ final class Bookies {
     }
 
     private boolean isUnfit(String node) {
-        return !node.equals(state.self()) && peers.fitness(node) != Fitness.FIT;
+        return !node.equals(state.self()) && peers.fitnessForRoles(node) != Fitness.FIT;
     }
 
     private List<String> withRoom(int site) {

@@ -55,7 +55,7 @@ class QuickFailoverTest {
             Writers.Writer writer = writers.takeOver("a-2");
             List<String> others =
                     writers.world.await(writer.append(0)).place().nodes().subList(1, 3);
-            others.forEach(node -> writers.world.machine(node).setSlowness(20));
+            others.forEach(node -> writers.world.machine(node).setSlowness(40));
             writers.write(writer, 1, 120);
 
             assertThat(writers.world.await(writer.append(120)).place().nodes())

@@ -59,7 +59,10 @@ public final class ClusterTuning extends DerivedSection {
     /** It must also be later by this much. Calm rented machines had about 100 µs, and crowded ones ten times that. */
     public final long crawlMicros = 400;
 
-    /** It then gives its roles away for at least this long, since moving a lane delays its records. */
+    /** It gives its roles away only if it is later by this much. Moving a lane costs a second, and mild crowding wanders. */
+    public final long sheddingMicros = 2_000;
+
+    /** Either verdict lasts for at least this long. */
     public final long crawlMillis = 2 * deadlines.freshMillis;
 
     /** That time doubles with each relapse, up to this. */
