@@ -36,6 +36,9 @@ final class DayRanker {
     /** The node's other tasks get a turn after this many. */
     private static final int NUMBERS_AT_ONCE = 1_000;
 
+    /** That has room for about two windows of a tally that fills its node. */
+    private static final int HEAP_BYTES_PER_SUBTOTAL_BYTE = 32;
+
     private static final int MOST_SUMS = 16;
     private static final int MOST_ANSWERS = 32;
 
@@ -51,6 +54,7 @@ final class DayRanker {
     private final Signal released;
     private final SequencedMap<Scope, DaySums> sums = new LinkedHashMap<>();
     private final SequencedMap<TallyCalls.AskRanks, List<Rank>> answers = new LinkedHashMap<>();
+    private final Subtotals subtotals;
     private @Nullable Window window;
     private boolean isBusy;
     private long usedMillis;
@@ -63,6 +67,7 @@ final class DayRanker {
         this.days = days;
         this.lookup = new Lookup(platform, budget, store);
         this.work = new SharedWork(platform, budget);
+        this.subtotals = new Subtotals(platform.heapBytes() / HEAP_BYTES_PER_SUBTOTAL_BYTE);
         this.released = new Signal(scheduler);
     }
 
@@ -87,6 +92,7 @@ final class DayRanker {
         if (!isBusy && scheduler.monotonicMillis() - usedMillis > store.tuning().windowIdleMillis) {
             closeWindow();
             sums.clear();
+            subtotals.clear();
             answers.clear();
         }
     }
@@ -151,7 +157,9 @@ final class DayRanker {
         boolean isWorthKeeping = found != null && found.size() <= 2 * MOST_DEPTH;
         sums.put(
                 scope,
-                isWorthKeeping ? found : new DaySums(platform.disk(), store.identity(), scope.files, scope.prefix));
+                isWorthKeeping
+                        ? found
+                        : new DaySums(platform.disk(), store.identity(), subtotals, scope.files, scope.prefix));
         return sums.lastEntry().getValue();
     }
 

@@ -8,9 +8,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of the sums over some {@link DayFile}s: the highest of the numbers with a prefix, and those of some other
@@ -19,15 +22,17 @@ import java.util.stream.IntStream;
 final class DaySums {
     private final Disk disk;
     private final Identity identity;
+    private final Subtotals subtotals;
     private final List<DayFile> files;
     private final Prefix prefix;
     private final Map<Long, Long> known = new HashMap<>();
     private List<Rank> best = List.of();
     private int depth;
 
-    DaySums(Disk disk, Identity identity, List<DayFile> files, Prefix prefix) {
+    DaySums(Disk disk, Identity identity, Subtotals subtotals, List<DayFile> files, Prefix prefix) {
         this.disk = disk;
         this.identity = identity;
+        this.subtotals = subtotals;
         this.files = files;
         this.prefix = prefix;
     }
@@ -100,6 +105,7 @@ final class DaySums {
         private final List<DayFile> ofShard;
         private final Sink sink;
         private RiceRows.Reader[] days = {};
+        private RiceRows.@Nullable Writer subtotal;
         private long next;
 
         Merge(List<DayFile> ofShard, Sink sink) {
@@ -110,30 +116,56 @@ final class DaySums {
         @Override
         public long step(int threads) {
             if (next == 0) {
-                days = ofShard.stream()
-                        .map(file -> DayFile.reader(file.read(disk, identity)))
-                        .toArray(RiceRows.Reader[]::new);
+                open();
             }
             int rows = 0;
             for (; next != RiceRows.Reader.END && rows < STEP_ROWS; rows += days.length) {
                 long number = next;
-                long closed = 0;
+                long earlier = 0;
+                long last = 0;
                 next = RiceRows.Reader.END;
                 for (RiceRows.Reader day : days) {
-                    closed += DayFile.take(day, number);
+                    earlier += last;
+                    last = DayFile.take(day, number);
                     next = Math.min(next, day.subscriber());
                 }
-                if (closed > 0) {
-                    sink.sum(number, closed);
+                if (subtotal != null) {
+                    subtotal.row(number, earlier, 0);
+                }
+                if (earlier + last > 0) {
+                    sink.sum(number, earlier + last);
                 }
             }
-            days = isDone() ? new RiceRows.Reader[0] : days;
+            if (isDone()) {
+                close();
+            }
             return (long) rows * ROW_BYTES;
         }
 
         @Override
         public boolean isDone() {
             return next == RiceRows.Reader.END;
+        }
+
+        private void open() {
+            Optional<byte[]> known = subtotals.of(earlierDays());
+            subtotal = known.isEmpty() && earlierDays().size() > 1 ? new RiceRows.Writer(0) : null;
+            Stream<DayFile> toRead = known.isEmpty() ? ofShard.stream() : Stream.of(ofShard.getLast());
+            days = Stream.concat(known.stream(), toRead.map(file -> file.read(disk, identity)))
+                    .map(DayFile::reader)
+                    .toArray(RiceRows.Reader[]::new);
+        }
+
+        private void close() {
+            if (subtotal != null) {
+                subtotals.add(earlierDays(), subtotal.finish().toArray());
+            }
+            subtotal = null;
+            days = new RiceRows.Reader[0];
+        }
+
+        private List<DayFile> earlierDays() {
+            return ofShard.subList(0, ofShard.size() - 1);
         }
     }
 }
