@@ -27,7 +27,7 @@ The files lag T by a little more than the history. Every 225 s, by default, the 
 |---|---|
 | Sum the files into a window by id | Over a month ids change hands, and finding millions of numbers holds the table |
 | Merge the files with the log for each question | Seconds for each tally at the real size |
-| **The best of the files and the best of the log, deepened until nobody else can pass** | Chosen. It is Fagin's threshold algorithm. The files are read once for each fold, window and prefix, and again only if a new leader of the log might enter the ranking |
+| **The best of the files and the best of the log, deepened until nobody else can pass** | Chosen. It is Fagin's threshold algorithm. The files are read once for each fold, window and prefix, and again only if a new leader of the log might enter the ranking. *Subtotals* of the earlier days stay on the heap, so those passes read two lists |
 
 Candidates who have no contact at T are passed over. If a quarter of a million are tied or have left, the question is refused as too costly.
 
@@ -40,6 +40,7 @@ Candidates who have no contact at T are passed over. If a quarter of a million a
 | Bytes for each subscriber and day | 2.06 |
 | A fold of 2 million rows, into no file; into a full one | 198 ms; 247 ms |
 | The first ranking of 1, 7 and 30 days | 244, 369 and 1,541 ms |
+| Another pass over 30 days, as after a fold or for a new prefix | 1,518 ms; with subtotals, in a second run, 156 ms |
 | Each later one; with a prefix | 9 to 26 ms; 36 to 46 ms |
 
 The rest is reasoned. At the real size and 2M records/s a fold should take about a second of each replica, which is one core in all, or 2.5% of the 42 that were busy. **No cluster was timed with folds**, since the first comes after 19 minutes.
@@ -54,6 +55,6 @@ The files would take about 290 GB in all, and the log is kept up to a quarter lo
 
 ## What stands in the way now
 
-- **The first question after each fold reads the whole window again.** With 15 million active subscribers in a tally, that would be about 3 s for a week and 11 s for a month, on one thread. Keeping the sum of the closed days in a file of its own would make that two files.
+- **The first question after a minute without any, or after midnight, reads the whole window.** With 15 million active subscribers in a tally, that would be about 3 s for a week and 11 s for a month, on one thread. Subtotals on disk would cure that.
 - Every backup reads all 31 days, as JSON. At the real size those are more rows than the edges.
 - Both of a site's replicas fold. The second could take the first one's files.

@@ -5,12 +5,17 @@ import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The files that hold a tally's days up to some epoch. It is stored as JSON with a checksum, and replacing it commits them.
+ * The files that hold a tally's days up to some epoch. Replacing the list commits them.
+ *
+ * <pre>
+ * magic (4) | JSON | checksum (4)
+ * </pre>
  *
  * @param began the stamp after which closings are kept
  * @param through they have all closings through this epoch, and none from before an erasure that was done by then
@@ -18,6 +23,9 @@ import java.util.Optional;
  */
 record DayList(long began, long through, List<DayFile> files) {
     static final String FILE = "list";
+
+    /** "TDL1". It stands for the version of the list, and of the files in it. */
+    private static final int MAGIC = 0x54444c31;
 
     /** A day has the stamps after its midnight, through the next one. */
     static long dayOf(long epoch, Settings settings) {
@@ -33,9 +41,10 @@ record DayList(long began, long through, List<DayFile> files) {
             file.dropCache();
             byte[] bytes = file.read(0, Math.toIntExact(file.size()));
             Checksums.verify(bytes, 0, bytes.length, "the list of days");
-            return bytes.length == Checksums.BYTES
-                    ? Optional.empty()
-                    : Optional.of(Json.read(Arrays.copyOf(bytes, bytes.length - Checksums.BYTES), DayList.class));
+            return ByteBuffer.wrap(bytes).getInt() == MAGIC
+                    ? Optional.of(Json.read(
+                            Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length - Checksums.BYTES), DayList.class))
+                    : Optional.empty();
         } catch (TercetException damaged) {
             return Optional.empty();
         }
@@ -44,8 +53,10 @@ record DayList(long began, long through, List<DayFile> files) {
     /** Blocks on the disk. */
     void write(Disk disk, Identity identity) {
         byte[] json = Json.write(this);
+        ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + json.length + Checksums.BYTES);
         disk.replace(
-                identity.dayPath(FILE), Checksums.withChecksum(Arrays.copyOf(json, json.length + Checksums.BYTES)));
+                identity.dayPath(FILE),
+                Checksums.withChecksum(out.putInt(MAGIC).put(json).array()));
     }
 
     /** The files that a window needs which begins at this stamp. That is a midnight, unless the days began there. */

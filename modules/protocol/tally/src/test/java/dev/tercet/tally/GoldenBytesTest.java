@@ -8,11 +8,13 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Part;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Wire;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,11 +31,29 @@ class GoldenBytesTest {
             try (Store store = OneTally.store(machine.boot(), IDENTITY)) {
                 machine.run(() -> fill(store));
             }
-            assertThat(machine.disk().files().stream()
-                            .map(path ->
-                                    path + " " + HEX.formatHex(machine.disk().read(path)) + "\n")
-                            .collect(Collectors.joining()))
-                    .isEqualTo(golden("files.hex"));
+            assertThat(hexOfFiles(machine, "")).isEqualTo(golden("files.hex"));
+        }
+    }
+
+    @Test
+    void theDaysOfATally() throws IOException {
+        try (World world = new World(1, Topologies.of(2, 1))) {
+            Machine machine = world.machine("a-1");
+            Platform platform = machine.boot();
+            try (Store store = OneTally.store(platform, IDENTITY)) {
+                machine.run(() -> {
+                    fill(store);
+                    new Days(platform, store, () -> OptionalLong.of(100_000), OneTally.ORIGIN)
+                            .keepUp(1_400, Long.MAX_VALUE);
+                });
+            }
+            DayFile file = new DayFile(20_000, 3, 70, -5);
+            Stream<Record> messages = Stream.of(
+                    new TallyCalls.AskRanks(new Part(2, 3), 7, 600, true, 47, 20),
+                    new ReplicaCopy.DayOffer(new DayList(600, 7, List.of(file)), 6, true),
+                    new ReplicaCopy.AskDayFile(new Part(2, 3), file, 8));
+            assertThat(hexOfFiles(machine, IDENTITY.dayFolder()) + hexOf(messages))
+                    .isEqualTo(golden("days.hex"));
         }
     }
 
@@ -44,26 +64,23 @@ class GoldenBytesTest {
         Counts counts = new Counts(5, 300);
         Snapshot.Section section = new Snapshot.Section(1, 7, 8);
         byte[] bytes = {1, 2};
-        assertThat(Stream.<Record>of(
-                                new TallyCalls.AskGlobal(part, epochs),
-                                new TallyCalls.Global(List.of(counts)),
-                                new TallyCalls.AskSubscribers(part, epochs, List.of(47L)),
-                                new TallyCalls.Subscribers(List.of(List.of(counts))),
-                                new TallyCalls.AskSurges(part, epochs, 600, 20, true),
-                                new TallyCalls.Surges(List.of(List.of(new Rank(47, 4, 6)))),
-                                new TallyCalls.AskScan(part, 7, 1, 2, 20),
-                                new TallyCalls.Scanned(new long[] {47, 5, 3}, new long[] {1, 3}),
-                                new ReplicaCopy.AskEntries(part, 7, 8),
-                                new ReplicaCopy.Tail(List.of(bytes), 8),
-                                new ReplicaCopy.AskSection(part, section, true, 8),
-                                new ReplicaCopy.Piece(bytes, 9),
-                                new ReplicaCopy.Inventories(List.of(
-                                        new Inventory(List.of(new Inventory.Range(7, 9)), List.of(section), false))),
-                                new ReplicaCopy.AskHistory(part, 7, 9),
-                                new ReplicaCopy.History(bytes))
-                        .map(message ->
-                                message.getClass().getSimpleName() + " " + HEX.formatHex(Wire.encode(message)) + "\n")
-                        .collect(Collectors.joining()))
+        assertThat(hexOf(Stream.of(
+                        new TallyCalls.AskGlobal(part, epochs),
+                        new TallyCalls.Global(List.of(counts)),
+                        new TallyCalls.AskSubscribers(part, epochs, List.of(47L)),
+                        new TallyCalls.Subscribers(List.of(List.of(counts))),
+                        new TallyCalls.AskSurges(part, epochs, 600, 20, true),
+                        new TallyCalls.Surges(List.of(List.of(new Rank(47, 4, 6)))),
+                        new TallyCalls.AskScan(part, 7, 1, 2, 20),
+                        new TallyCalls.Scanned(new long[] {47, 5, 3}, new long[] {1, 3}),
+                        new ReplicaCopy.AskEntries(part, 7, 8),
+                        new ReplicaCopy.Tail(List.of(bytes), 8),
+                        new ReplicaCopy.AskSection(part, section, true, 8),
+                        new ReplicaCopy.Piece(bytes, 9),
+                        new ReplicaCopy.Inventories(
+                                List.of(new Inventory(List.of(new Inventory.Range(7, 9)), List.of(section), false))),
+                        new ReplicaCopy.AskHistory(part, 7, 9),
+                        new ReplicaCopy.History(bytes))))
                 .isEqualTo(golden("messages.hex"));
     }
 
@@ -83,6 +100,19 @@ class GoldenBytesTest {
 
     private static List<byte[]> credits(long triangles, int edges, long[] numbers, long[] closed, int[] contacts) {
         return List.of(OneTally.encode(Credits.of(triangles, edges, numbers, closed, contacts)));
+    }
+
+    private static String hexOfFiles(Machine machine, String folder) {
+        return machine.disk().files().stream()
+                .filter(path -> path.startsWith(folder))
+                .map(path -> path + " " + HEX.formatHex(machine.disk().read(path)) + "\n")
+                .collect(Collectors.joining());
+    }
+
+    private static String hexOf(Stream<Record> messages) {
+        return messages.map(message ->
+                        message.getClass().getSimpleName() + " " + HEX.formatHex(Wire.encode(message)) + "\n")
+                .collect(Collectors.joining());
     }
 
     private static String golden(String name) throws IOException {

@@ -1199,7 +1199,11 @@ class RestoreTest {
         }
         startAll();
         erase(Model.number(1));
-        assertThat(backUpWithAges(_ -> {}).format()).isEqualTo(Manifest.BATCHES_FORMAT);
+        Manifest first = backUpWithAges(_ -> {});
+        assertThat(first.erasureFiles()).isEmpty();
+        assertThat(first.format())
+                .as("the newest, if it has days")
+                .isEqualTo(isUnreadable ? Manifest.FORMAT : Manifest.BATCHES_FORMAT);
         assertThat(graph.warnings).filteredOn(text -> text.contains("erasures")).hasSize(isUnreadable ? 1 : 0);
         assertThat(notesOfARestore()).anyMatch(note -> note.contains("--since 0"));
 
