@@ -11,6 +11,8 @@ We had planned to reorder the layout in the registry. Gossip needs no quorum, an
 
 ## Who is slow
 
+[A race between twins](racing.md) now decides this. The rest of this section describes the rule before it.
+
 `closing.Slowness` compares the leaders' own working time over 3 s. A node is slow after two such spells in which one of its leaders worked for over half of the time, and together they took twice as long as both their median team mate and the same part at the other site.
 The factor is two because a site's only other node then does the work of both. Beyond memory [it is ten](bugs/handover-to-a-cold-neighbour.md). One node of a site steps back at a time.
 

@@ -1,9 +1,11 @@
 # T waits for the slowest machine
 
-**Open.** Every epoch waits for each leader of a team, and for the lanes and gateways that feed it. So one slow machine delays every answer, and under load batches are refused. No count is wrong.
+**Partly open.** Every epoch waited for each leader of a team, and for the lanes and gateways that feed it. So one slow machine delayed every answer, and under load batches were refused. No count is wrong.
 
 **Found by** [the runs at the real size](../real-size.md#the-bottlenecks). `bin/suite stragglers` [shows it on one machine](../stragglers.md), where the p99 is about 1 s on calm hosts, and 17 s or more with one node of 24 seven times as slow.
 
-**Cause.** A part has one leader at a site. [A handover](../slow-machines.md) must first notice the trouble, which takes two spells of 3 s, and then wake a twin. The backlog of that time is enough for refusals. Beyond memory, a node that is less than ten times as slow [keeps its work](handover-to-a-cold-neighbour.md).
+**Cause.** A part had one leader at a site. A handover had first to notice the trouble, which took two spells of 3 s, and then to wake a twin. The backlog of that time was enough for refusals.
 
-**Test.** `StragglersTest.soDoHostsThatAreSlowStallAndDie` is expected to fail at the goal of 2 s. Before that it asserts that every count is exact, and that the p99 is within 15 s. `calmHostsMeetTheGoal` is its twin.
+**Fix so far.** [Twins race](../racing.md). Where they do so all the time, one machine's trouble does not show. Where the processors are too few for that, as on the yardstick, its onset still delays T. That page has the figures.
+
+**Test.** `StragglersTest.soDoHostsThatAreSlowStallAndDie` now meets the goal of 2 s. Its simulated processors are never short, so only the yardstick shows what is left.

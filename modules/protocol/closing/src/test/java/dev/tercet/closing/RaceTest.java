@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** With a cramped tuning, even the rig's few records are worth a race. The rig checks every epoch's credits. */
+@Tag("slow")
 class RaceTest {
     private static final List<String> OTHERS = LEADERS.subList(1, LEADERS.size());
 
