@@ -28,6 +28,8 @@ INNOCENTS = [
 ]
 # A group that is nearly a ring is looked at again after 45 s.
 PATIENCE_S = 70
+# A busy node looks for slow rings only every 100 s or so, and the last scan may need a second look.
+SLOW_PATIENCE_S = 180
 EXPORT_PAGES = 40
 
 
@@ -130,7 +132,7 @@ class Plantation:
 
     def score(self) -> dict[str, str]:
         """An alert is true if half of all the numbers in it or in a ring are in both. A second one about a ring is false."""
-        time.sleep(PATIENCE_S)
+        time.sleep(PATIENCE_S if self.spans is SPANS else SLOW_PATIENCE_S)
         feed = self.call("/v1/alert-feed?limit=1000")
         alerts = []
         while feed["alerts"]:

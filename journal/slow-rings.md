@@ -33,10 +33,15 @@ All rings are planted by a generator, and so are the labels.
 | The detector alone (`Trial fortnight 30000 60`, seed 1), all 8,710 clues, 126,652 rows read | 30 of 30 | 91% |
 | The same, only clues stronger than 2 | 26 of 30, and 6 of 10 with eight members | 93% |
 | Five nodes on four cores, `settled`, seed 42, 20,000 subscribers, 20,000 records/s, 14 days replayed in 120 s | 31 of 48 | 31 of 33 |
+| The same with seed 7, 200,000 subscribers and 22 million edges | 25 of 48 | 25 of 26 |
 
 The first two rows are from the seed that the rule was developed on, and from before a clue had to span days.
 
-On `settled`, 11, 10 and 10 of 16 rings were found for 3, 7 and 14 days. So the length does not matter. Of the 17 that were missed, 15 were made of existing numbers, and 14 of those lay in one region. The likely cause is the small population, in which such numbers already have many contacts in common. The goal of nine in ten is not shown on `settled`. `bin/suite slow-rings` is the run at a larger size.
+Both runs on `settled` were scored 45 s after the load, which was too early for the second. Its cores were saturated, and its scans came 45 and 100 s apart. The last one raised 21 more alerts, which made 47 for 48 rings. Those were not matched against the planted rings, so they do not show the goal of nine in ten. The suite now waits for 180 s.
+
+In the first, 11, 10 and 10 of 16 rings were found for 3, 7 and 14 days. Of the 17 that were missed, 15 were made of existing numbers, and 14 of those lay in one region. The likely cause is the small population, in which such numbers already have many contacts in common.
+
+A slow scan holds up the quick ones while it runs. By the gap of 100 s, that was about 16 s on the saturated cores.
 
 ## A wrong guess
 
