@@ -65,6 +65,9 @@ With the quick verdict, a takeover's own time was the largest part: three trips 
 
 A log also leaves a bookie whose node is slow, and one at its own site that is 0.5 s behind the other two. A slow leader refuses only unnamed batches while it hands over, since the others can be sent again.
 
+**Moves must be rare.** On 120 crowded machines some lane changed its leader every second or two, and each change cost up to 3.3 s. A lane that has moved now stays for 30 s, unless its leader dies or stops.
+The shortcut also keeps the claim while the old writer is alive, since that could otherwise move to a new ledger first. Neither change has run at the real size.
+
 ## Measured
 
 These are single runs of `FailoverTrial`'s clusters in virtual time, on the reference network. Each cell is the oldest T and the slowest acknowledgement, in seconds. Without a fault, T is 0.9 to 1.5 s old there.
@@ -81,6 +84,9 @@ These are single runs of `FailoverTrial`'s clusters in virtual time, on the refe
 | `e-2` loses power | 2 | 4.1, 2.9 | 3.2, 2.0 | 2.6, 1.6 |
 
 The last two columns are from before the ping through a third node, which adds up to 0.2 s at a distant site of two nodes, and before stalled nodes kept their parts. The columns also differ by changes to gossip that were made meanwhile.
+
+On real processes, `experiments/failover/deaths.py` ran three sites of two nodes on four cores of a busy machine, at 40,000 records/s, with only the quick compiler. That is one run, and its share of capacity was not measured.
+The p99 was 0.98 s when calm, 1.78 and 1.81 s across two kills, and 1.54 and 1.78 s across the returns. Nothing was refused, and the slowest question took 0.3 s. At 60,000 records/s with both compilers, the same cores were overloaded before any death.
 
 **The refusals at a node's return were the driver's.** It chose a node at random, also one that was starting, and that rightly says `not_ready`. Our clients stay with a node that works, and the manual tells a load balancer to go by `/readyz`. The driver now does so too, once a node has failed to answer.
 

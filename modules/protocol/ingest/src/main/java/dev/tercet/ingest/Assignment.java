@@ -29,12 +29,16 @@ final class Assignment {
     /** A candidate of this site, and the lanes that it leads or is about to. */
     private record Load(String node, List<LaneId> lanes) {}
 
+    /** A lane's last known leader, which keeps it until that time even if it is slow. */
+    private record Tenure(String node, long untilMillis) {}
+
     private final Scheduler scheduler;
     private final IngestTuning tuning;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
     private final Map<LaneId, Long> leaderlessSinceMillis = new TreeMap<>();
+    private final Map<LaneId, Tenure> tenures = new TreeMap<>();
     private final Map<Integer, Long> heardMillisBySite = new TreeMap<>();
     private final long startedMillis;
     private List<Load> lastLoads = List.of();
@@ -58,6 +62,7 @@ final class Assignment {
         // A site that was cut off hears from the others one by one. Its own absence must not count as theirs.
         boolean canJudge = peers.isSettled() && reachesMajority();
         sites().filter(site -> peers.isReachable(site) || !canJudge).forEach(site -> heardMillisBySite.put(site, now));
+        LaneId.all(state.record()).forEach(id -> id.leader(peers).ifPresent(leader -> noteLeader(id, leader, now)));
         if (awaitsFounders() || !mayLead(state.self())) {
             return List.of();
         }
@@ -69,7 +74,9 @@ final class Assignment {
         List<LaneId> leaderless = new ArrayList<>();
         List<LaneId> wanted = new ArrayList<>();
         for (LaneId id : LaneId.all(state.record())) {
-            String leader = id.leader(peers).filter(this::mayLead).orElse(null);
+            String leader = id.leader(peers)
+                    .filter(node -> mayLead(node) || keepsThoughSlow(id, node, now))
+                    .orElse(null);
             if (leader != null && needsThisNodesCopy(id, leader)) {
                 wanted.add(id);
             }
@@ -78,7 +85,7 @@ final class Assignment {
             if (here.isPresent()) {
                 here.get().lanes.add(id);
             } else if (hostSite(id) == state.site()
-                    && (leader == null || id.site() == state.site())
+                    && (leader == null || (id.site() == state.site() && !isHere(leader)))
                     && !hasRelayedLeader(id)) {
                 leaderless.add(id);
             }
@@ -120,12 +127,32 @@ final class Assignment {
     /** Whether a neighbour that leads the lane waits for receipts on this node's bookie, which it cannot reach. */
     private boolean needsThisNodesCopy(LaneId id, String leader) {
         return links.answersThroughRelay(leader)
-                && state.record().topology().siteOf(leader) == state.site()
+                && isHere(leader)
                 && peers.report(leader).stream()
                         .flatMap(report -> report.laneWaits().stream())
                         .anyMatch(wait -> id.equals(new LaneId(wait.site(), wait.index()))
                                 && !wait.isLost()
                                 && wait.nodes().contains(state.self()));
+    }
+
+    private void noteLeader(LaneId id, String leader, long now) {
+        Tenure last = tenures.get(id);
+        if (last == null || !last.node.equals(leader)) {
+            tenures.put(id, new Tenure(leader, last == null ? now : now + tuning.tenureMillis));
+        }
+    }
+
+    /** Each move pauses the lane, and on crowded hosts one node after another is slow for a while. */
+    private boolean keepsThoughSlow(LaneId id, String leader, long now) {
+        Tenure tenure = tenures.get(id);
+        return canWrite(leader)
+                && peers.fitnessForRoles(leader) == Fitness.SLOW
+                && tenure != null
+                && now < tenure.untilMillis;
+    }
+
+    private boolean isHere(String node) {
+        return state.record().topology().siteOf(node) == state.site();
     }
 
     /** A node that is slow or stopping leads only while no fitter neighbour can. */

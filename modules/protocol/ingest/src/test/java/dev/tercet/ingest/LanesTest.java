@@ -66,6 +66,28 @@ class LanesTest {
     }
 
     @Test
+    void aLaneLeavesOnlyAMuchSlowerNodeAndNotTwiceInARow() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 5))) {
+            cluster.awaitRedundant();
+            String first = cluster.leaderOf(0, "p");
+            cluster.world.machine(first).setSlowness(15);
+            cluster.world.runFor(10_000);
+            assertThat(cluster.leaderOf(0, "p")).isEqualTo(first);
+
+            cluster.world.machine(first).setSlowness(50);
+            cluster.world.runFor(5_000);
+            String second = cluster.leaderOf(0, "p");
+            assertThat(second).isNotEqualTo(first);
+
+            cluster.world.machine(second).setSlowness(50);
+            cluster.world.runFor(20_000);
+            assertThat(cluster.leaderOf(0, "p")).isEqualTo(second);
+            cluster.world.runFor(12_000);
+            assertThat(cluster.leaderOf(0, "p")).isNotIn(first, second);
+        }
+    }
+
+    @Test
     void anHourOfReceiptsIsTakenOverFromTheFarCopyInSeconds() {
         Topology near = Topologies.of(List.of(2, 1, 1), new Settings(1_000, 1, null, null, null));
         List<Topology.Link> links = near.links().stream()

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * the new ledger would fail after such a move in any case, so the claim only ensures that the takeover ends.
  *
  * <p>A node that knows the old writer's term therefore tries a <i>shortcut</i> first. It creates the ledger while it reads
- * the document, and leaves the claim out if a bookie nearby vouches for the end. That asks the registry only twice in a row.
+ * the document, and leaves the claim out if the old writer seems dead and a bookie nearby vouches for the end.
+ * That asks the registry only twice in a row.
  */
 final class Takeover {
     record Result(Catalog catalog, Ledgers.Writer writer, Segment segment, Bookmark.Keeper bookmark) {}
@@ -89,7 +90,10 @@ final class Takeover {
             List<Tail> tails = catalog.open().stream()
                     .map(open -> new Tail(platform, scope, bookies, open, Bookmark.of(bookmark)))
                     .toList();
-            if (early == null || tails.size() != 1 || !tails.getFirst().isVouchedForPromptly()) {
+            if (early == null
+                    || tails.size() != 1
+                    || !oldWriters(catalog).stream().allMatch(bookies::isDown)
+                    || !tails.getFirst().isVouchedForPromptly()) {
                 catalog.save();
             }
             observer.searches(() -> FoundSoFar.by(tails, platform, bookies, key));

@@ -16,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ReplicatedLogTest {
@@ -116,7 +117,8 @@ class ReplicatedLogTest {
         for (long entry = 15; entry < 20; entry++) {
             try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
                 Writers.Writer old = writers.takeOver("a-2");
-                writers.write(old, 0, 20);
+                // An entry is known to be confirmed only if the next was sent after that.
+                LongStream.range(0, 20).forEach(mark -> writers.write(old, mark, mark + 1));
                 long damaged = entry;
                 writers.world.machine(old.log().partner()).disk().damageLedgers(id -> id == damaged);
                 writers.world.machines(0).forEach(Machine::wipe);
@@ -350,9 +352,9 @@ class ReplicatedLogTest {
             writers.awaitRedundant(writer);
             writer.machine().wipe();
             Writers.Writer successor = writers.takeOver("a-1");
-            assertThat(successor.log().isRedundant()
-                            && writers.world.runUntil(() -> !successor.log().isRedundant(), 3_000))
-                    .isTrue();
+            assertThat(successor.log().isRedundant())
+                    .as("the loss is known as the takeover ends")
+                    .isFalse();
             writers.awaitRedundant(successor);
             partner.wipe();
             assertThat(writers.marks(successor, 0)).isEqualTo(Writers.range(0, 700));

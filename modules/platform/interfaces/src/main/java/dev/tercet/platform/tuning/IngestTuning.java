@@ -44,6 +44,9 @@ public final class IngestTuning extends DerivedSection {
     /** Lanes are spread evenly again only after this long without a change, since each move is a short pause. */
     public final long rebalanceMillis = vary(30_000, 20_000, 40_000);
 
+    /** A lane that has changed its leader stays for this long, even if the new one turns out to be slow. */
+    public final long tenureMillis = 2 * deadlines.freshMillis;
+
     /** In a new cluster, a node waits this long for its neighbours to start before it takes their lanes. */
     public final long foundingMillis = 8_000;
 
