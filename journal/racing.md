@@ -64,7 +64,7 @@ It cannot help the yardstick, by reasoning: the slow leader never waits, and a t
 ## Parts and messages
 
 A site of 16 nodes or more now has one part for each pair of nodes by default, where it had two for each node. Each machine then has one replica of its home duty, so a race takes no other leader's cache.
-A site of 5 to 15 has one for each node, so that all of them compute at its peak. Smaller ones keep two for each. A duty may have 256 parts. The largest that we ran to an exact count was 72, on four simulated nodes. With 256 that had not ended after 12 minutes.
+A site of 5 to 15 has one for each node, so that all of them compute at its peak. Smaller ones keep two for each. A duty may have 256 parts. The largest that we ran to an exact count was 130, on four simulated nodes. With 256 that had not ended after 12 minutes.
 
 `EpochCost 300` with the new default of 30 parts counts 17,400 letters an epoch, where 60 parts had 70,800. Its shadows compute and its twins do not race. If they race and the shadows stand by, there are twice as many by arithmetic, or about 120 for each machine.
 
