@@ -62,3 +62,13 @@ Rows whose numbers each lie in a narrow range of their own would take more room 
 
 What is left is flat. In a profile, no loop of the store has over 1.5% of the time, except for the kernel's reads. A record needs 0.2 scattered pages for the two rows of its share of the changes, and no cache of this size can hold those.
 A rewrite still takes every entry apart, and its dates are a fifth of that.
+
+## Waiting for the disk less often
+
+At the real size on crowded hosts, a part took 150 ms for 20,000 records while its processors were mostly idle, and a read took 2.3 ms. So what counts there is how many batches of reads follow each other, and not how many pages they have. By the code there were three needless kinds:
+
+- Lookups read ahead only within a shard, of which a part has dozens.
+- Passes read ahead only the first page of each row, and nearly every shard had a row that went on into the next.
+- A long row was searched by itself, with a batch of its own.
+
+Now each reads ahead as far as its cache goes. For a long row, it unpacks the offered row early, and asks for just the pages that could hold those numbers. In `ReadAheadTest`, a cold epoch on 32 shards with one cache takes 5 batches, where it took 55. A real part has eight caches, and so at least eight batches for each step, on several threads. That this was the delay is reasoned, and was not yet measured at the real size.

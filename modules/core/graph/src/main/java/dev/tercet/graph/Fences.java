@@ -51,6 +51,15 @@ final class Fences {
         return page < keys.length && keys[page] == key;
     }
 
+    /** The last of the row's first pages, which begin with the page before. */
+    int lastAhead(long key, int pageBefore, int mostPages) {
+        int last = pageBefore;
+        while (last + 1 - pageBefore < mostPages && startsWith(last + 1, key)) {
+            last++;
+        }
+        return last;
+    }
+
     /** The only page that can hold the entry, or -1 if it would come before the first. */
     int pageOf(long key, int pageBefore, long neighbour) {
         int low = pageBefore;

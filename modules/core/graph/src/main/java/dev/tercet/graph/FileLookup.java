@@ -1,6 +1,6 @@
 package dev.tercet.graph;
 
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
  * Looks many sorted entries up in the shards' files. It first works out every entry's page, so it reads no other, and can
@@ -10,13 +10,10 @@ final class FileLookup {
     /** Copying a page costs as much as several reads. So a cold cache fills by degrees, and no epoch pays for all of it. */
     private static final int LOOKUPS_PER_COPY = 4;
 
+    private final ShardGroup group;
     private final Entries entries;
     private final boolean withDates;
     private final Probe scratch;
-
-    /** If there are any, they are offered the pages that are read. */
-    private final @Nullable HalfPages halves;
-
     private final long[] states;
     private final int[] pages;
     private final Prefetch prefetch = new Prefetch();
@@ -33,76 +30,91 @@ final class FileLookup {
     /** The pages of the entries before this one have been asked for. */
     private int wantedEnd;
 
-    private FileLookup(Entries entries, boolean withDates, Probe scratch, @Nullable HalfPages halves) {
+    private FileLookup(ShardGroup group, Entries entries, boolean withDates, Probe scratch) {
+        this.group = group;
         this.entries = entries;
         this.withDates = withDates;
         this.scratch = scratch;
-        this.halves = halves;
         states = new long[entries.size()];
         pages = new int[entries.size()];
     }
 
-    /** Like {@link Rows#states}, but as the files have them. */
+    /** Like {@link Rows#states}, but as the files have them. Half pages answer what they can, and whole ones the rest. */
     static long[] states(ShardGroup group, Entries entries, boolean withDates, Probe scratch) {
-        FileLookup lookup = new FileLookup(entries, withDates, scratch, null);
+        long[] states = new long[entries.size()];
+        LongList places = new LongList();
         for (int from = 0, to; from < entries.size(); from = to) {
-            to = entries.rowStart(from, group.sharding.firstKey(group.sharding.shardOfKey(entries.key(from)) + 1));
+            to = endOfShard(group, entries, from);
             Shard shard = group.shardOf(entries.key(from));
             if (withDates || !shard.hasHalfPages()) {
-                lookup.inFile(shard.stored(), from, to);
+                IntStream.range(from, shard.file().dataPages() == 0 ? from : to).forEach(places::add);
             } else {
-                System.arraycopy(inHalfPages(shard, entries, from, to, scratch), 0, lookup.states, from, to - from);
+                shard.halves().lookUp(entries, from, to, states, places);
             }
         }
-        return lookup.states;
-    }
-
-    /** The states of a range of one shard's entries, without dates. It reads, and copies, the pages that have no copy. */
-    static long[] inHalfPages(Shard shard, Entries entries, int from, int to, Probe scratch) {
-        long[] states = new long[to - from];
-        LongList places = shard.halves().lookUp(entries, from, to, states);
         Entries others = new Entries(places.size);
         for (int i = 0; i < places.size; i++) {
-            others.add(entries.key((int) places.values[i]), entries.neighbour((int) places.values[i]));
+            others.addIf(1, entries.key((int) places.values[i]), entries.neighbour((int) places.values[i]));
         }
-        FileLookup lookup = new FileLookup(others, false, scratch, shard.halves());
-        lookup.copiesLeft = Math.ceilDiv(to - from, LOOKUPS_PER_COPY);
-        lookup.inFile(shard.stored(), 0, others.size());
+        FileLookup lookup = new FileLookup(group, others, withDates, scratch);
+        lookup.copiesLeft = withDates ? 0 : Math.ceilDiv(entries.size(), LOOKUPS_PER_COPY);
+        lookup.run();
         for (int i = 0; i < places.size; i++) {
-            states[(int) places.values[i] - from] = lookup.states[i];
+            states[(int) places.values[i]] = lookup.states[i];
         }
         return states;
     }
 
-    private void inFile(FileRows file, int from, int to) {
-        for (int i = from; i < to; i++) {
+    private static int endOfShard(ShardGroup group, Entries entries, int from) {
+        return entries.rowStart(from, group.sharding.firstKey(group.sharding.shardOfKey(entries.key(from)) + 1));
+    }
+
+    private void run() {
+        for (int i = 0; i < entries.size(); i++) {
             long key = entries.key(i);
-            pages[i] = file.fences.pageOf(key, file.fences.pageBefore(key), entries.neighbour(i));
+            Fences fences = group.shardOf(key).stored().fences;
+            pages[i] = fences.pageOf(key, fences.pageBefore(key), entries.neighbour(i));
         }
+        for (int from = 0, to; from < entries.size(); from = to) {
+            to = endOfShard(group, entries, from);
+            inShard(group.shardOf(entries.key(from)), from, to);
+        }
+    }
+
+    private void inShard(Shard shard, int from, int to) {
+        FileRows file = shard.stored();
         int start = from;
         while (start < to && pages[start] < 0) {
             start++;
         }
         for (; start < to; start = starts[size]) {
             if (file.peek(pages[start]) == 0) {
-                readAhead(file, start, to);
+                readAhead(start);
             }
             takeBatch(file, start, to);
             findRows(file);
             prefetchAges();
             readStates();
-            for (int piece = 0; piece < size && halves != null && copiesLeft > 0; piece++) {
-                copiesLeft -= halves.offer(pages[starts[piece]], addresses[piece]) ? 1 : 0;
+            for (int piece = 0; piece < size && copiesLeft > 0 && shard.hasHalfPages(); piece++) {
+                copiesLeft -= shard.halves().offer(pages[starts[piece]], addresses[piece]) ? 1 : 0;
             }
         }
     }
 
-    /** A page may be evicted before its turn. Reading further ahead then would evict the next ones too. */
-    private void readAhead(FileRows file, int from, int to) {
-        int end = from < wantedEnd ? wantedEnd : to;
+    /**
+     * It goes on into later shards that share the cache, since each batch of reads waits for the disk once. A page may be
+     * evicted before its turn. Reading further ahead then would evict the next ones too.
+     */
+    private void readAhead(int from) {
+        PageCache cache = group.shardOf(entries.key(from)).cache();
+        int end = from < wantedEnd ? wantedEnd : entries.size();
         int next = from;
-        while (next < end && file.hasRoomAhead()) {
-            file.want(pages[next++]);
+        for (;
+                next < end
+                        && cache.hasRoomAhead()
+                        && group.shardOf(entries.key(next)).cache() == cache;
+                next++) {
+            group.shardOf(entries.key(next)).stored().want(pages[next]);
         }
         wantedEnd = Math.max(wantedEnd, next);
     }

@@ -29,9 +29,14 @@ final class FileRow {
         place = UNKNOWN;
     }
 
-    /** Whether the page in which the row may begin needs no read. */
-    boolean isCached() {
-        return before < 0 || file.peek(before) != 0;
+    /** Whether the pages that {@link FileRows#wantAhead} asks for need no read. */
+    boolean isCached(int mostPages) {
+        for (int page = Math.max(0, before), last = fences.lastAhead(key, before, mostPages); page <= last; page++) {
+            if (file.peek(page) == 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     boolean beginsBeside(FileRow other) {

@@ -42,13 +42,12 @@ final class FileRows {
         }
     }
 
-    /** Wants the page in which the key's row may begin, and returns whether the next read has room for more. */
-    boolean wantAhead(long key) {
-        want(fences.pageBefore(key));
-        return hasRoomAhead();
-    }
-
-    boolean hasRoomAhead() {
+    /** Wants the first pages of the key's row, and returns whether the next read has room for more. */
+    boolean wantAhead(long key, int mostPages) {
+        int before = fences.pageBefore(key);
+        for (int page = before, last = fences.lastAhead(key, before, mostPages); page <= last; page++) {
+            want(page);
+        }
         return cache.hasRoomAhead();
     }
 

@@ -89,14 +89,13 @@ final class HalfPages implements AutoCloseable {
     /**
      * Sets the states (see {@link Value}) of those in a range of sorted entries that the copies can answer for.
      *
-     * @param states one for each entry of the range
-     * @return the places of the others
+     * @param others is given the places of the rest
      */
-    LongList lookUp(Entries entries, int from, int to, long[] states) {
+    void lookUp(Entries entries, int from, int to, long[] states, LongList others) {
         Fences fences = file.fences();
         Sharding sharding = file.identity().sharding();
         Prefetch prefetch = new Prefetch();
-        LongList others = new LongList(to - from + 1);
+        others.reserve(to - from + 1);
         int[] asked = new int[Rows.BATCH];
         long[] copies = new long[Rows.BATCH];
         long[] buckets = new long[Rows.BATCH];
@@ -125,11 +124,10 @@ final class HalfPages implements AutoCloseable {
             }
             prefetch.run();
             for (int i = 0; i < size; i++) {
-                states[asked[i] - from] =
+                states[asked[i]] =
                         HalfPage.stateIn(copies[i], buckets[i], entries.key(asked[i]), entries.neighbour(asked[i]));
             }
         }
-        return others;
     }
 
     /**

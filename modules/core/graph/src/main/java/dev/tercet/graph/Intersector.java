@@ -62,7 +62,10 @@ final class Intersector {
 
     void run(Inbox inbox) {
         for (int start = 0, end; start < inbox.offers.size(); start = end) {
-            end = rows.take(group, inbox.offers, start);
+            end = rows.takeForSearch(group, inbox.offers, start, offer -> {
+                inbox.readRow(offer, farRow, scratch);
+                return farRow;
+            });
             rows.fetch();
             inbox.prefetchRows(start, Math.min(end, start + 8 * Rows.BATCH));
             for (int row = 0; row < rows.size(); row++) {

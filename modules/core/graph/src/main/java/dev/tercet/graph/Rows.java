@@ -20,6 +20,13 @@ final class Rows {
     /** A row that is not long rarely spans more pages. */
     private static final int SHORT_ROW_PAGES = 3;
 
+    private static final int LOOKUP_PAGES = 1;
+
+    /** Gives the ascending numbers for which an entry's row will be searched. */
+    interface Searches {
+        LongList of(int entry);
+    }
+
     interface Visitor {
         void entry(long key, long subscriber, long neighbour);
     }
@@ -45,7 +52,7 @@ final class Rows {
     private boolean hasHalfPages;
 
     /** What the half pages have said of a stretch of the entries. It is longer than a batch, so as to read further ahead. */
-    private record LookedUp(FileRows file, Entries entries, int from, long[] states) {}
+    private record LookedUp(Entries entries, int from, long[] states) {}
 
     private @Nullable LookedUp lookedUp;
 
@@ -67,12 +74,17 @@ final class Rows {
 
     /** Becomes the next rows of some sorted entries, and returns where their entries end. */
     int take(ShardGroup group, Entries entries, int start) {
-        return take(group, entries, start, false);
+        return take(group, entries, start, SHORT_ROW_PAGES, null);
     }
 
     /** The same for rows of which only {@link #markPresent(Entries)} is asked, for which {@link HalfPages} may do. */
     int takeForLookup(ShardGroup group, Entries entries, int start) {
-        return take(group, entries, start, true);
+        return take(group, entries, start, LOOKUP_PAGES, null);
+    }
+
+    /** The same for rows that will be searched, so that the right pages of a long one can be read ahead. */
+    int takeForSearch(ShardGroup group, Entries entries, int start, Searches searches) {
+        return take(group, entries, start, SHORT_ROW_PAGES, searches);
     }
 
     /** Leaves out the file. */
@@ -94,32 +106,31 @@ final class Rows {
         return end;
     }
 
-    private int take(ShardGroup group, Entries entries, int start, boolean isLookup) {
+    /** @param mostPages so many of each row are read ahead */
+    private int take(ShardGroup group, Entries entries, int start, int mostPages, @Nullable Searches searches) {
+        boolean isLookup = mostPages == LOOKUP_PAGES;
         int end = takeAboveFile(group, entries, start, isLookup);
         if (isLookup && shard().hasHalfPages()) {
             hasHalfPages = true;
             rowsInFile = 0;
-            lookUpInHalfPages(group.sharding, entries, start, end);
+            lookUpInHalfPages(group, entries, start, end);
         }
         for (int row = 0; row < rowsInFile; row++) {
             aim(row, shard().stored());
         }
-        if (hasUncachedRow()) {
-            readAhead(group, entries, start, isLookup);
+        if (hasUncachedRow(mostPages)) {
+            readAhead(group, entries, start, mostPages, searches);
         }
         return end;
     }
 
-    private void lookUpInHalfPages(Sharding sharding, Entries entries, int start, int end) {
+    private void lookUpInHalfPages(ShardGroup group, Entries entries, int start, int end) {
         if (lookedUp == null
-                || lookedUp.file != shard().stored()
                 || lookedUp.entries != entries
                 || start <= lookedUp.from
                 || end > lookedUp.from + lookedUp.states.length) {
-            int shardEnd = entries.rowStart(start, sharding.firstKey(sharding.shardOfKey(entries.key(start)) + 1));
-            int to = Math.clamp((long) start + MAX_ENTRIES_AHEAD, end, shardEnd);
-            long[] states = FileLookup.inHalfPages(shard(), entries, start, to, probe);
-            lookedUp = new LookedUp(shard().stored(), entries, start, states);
+            int to = Math.clamp((long) start + MAX_ENTRIES_AHEAD, end, entries.size());
+            lookedUp = new LookedUp(entries, start, FileLookup.states(group, entries.copy(start, to), false, probe));
         }
     }
 
@@ -163,9 +174,9 @@ final class Rows {
         }
     }
 
-    private boolean hasUncachedRow() {
+    private boolean hasUncachedRow(int mostPages) {
         for (int row = 0; row < rowsInFile; row++) {
-            if (!stored[row].isCached()) {
+            if (!stored[row].isCached(mostPages)) {
                 return true;
             }
         }
@@ -173,11 +184,18 @@ final class Rows {
     }
 
     /** Sorted rows often share their pages, so the reads of one batch of rows are too few to keep a disk busy. */
-    private static void readAhead(ShardGroup group, Entries entries, int start, boolean isLookup) {
+    private static void readAhead(
+            ShardGroup group, Entries entries, int start, int mostPages, @Nullable Searches searches) {
         for (int i = start; i < Math.min(entries.size(), start + MAX_ENTRIES_AHEAD); i++) {
-            Shard holder = group.shardOf(entries.key(i));
-            if (isLookup && holder.hasHalfPages() || !holder.stored().wantAhead(entries.key(i))) {
+            long key = entries.key(i);
+            Shard holder = group.shardOf(key);
+            FileRows file = holder.stored();
+            if (mostPages == LOOKUP_PAGES && holder.hasHalfPages() || !file.wantAhead(key, mostPages)) {
                 return;
+            }
+            if (searches != null && file.fences.startsWith(file.pageBefore(key) + mostPages, key)) {
+                LongList numbers = searches.of(i);
+                file.row(key).want(numbers.values, 0, numbers.size);
             }
         }
     }
