@@ -270,6 +270,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## Links and gossip
 
 - [A returning site leader calls every link dead](returning-leader-called-links-dead.md)
+- [Two site leaders searched for each other for 24 s](site-leaders-searched-for-each-other.md)
 - [While catching up, gateways fetched the same feeds again and again](gateway-fetched-again.md)
 - [T waited for a home that its shadow had long passed](home-behind-narrow-links.md)
 - [One large epoch looked like a dead link](large-epoch-looks-like-silence.md)

@@ -46,6 +46,19 @@ class GossipTest {
     }
 
     @Test
+    void aLargeSiteStaysInReachWhenAFormerLeaderLeadsAgain() {
+        try (Gossipers large = new Gossipers(2, 16, Map.of())) {
+            for (Fitness fitness : List.of(Fitness.SLOW, Fitness.FIT)) {
+                large.at("b-1").reporter().fitness(() -> fitness);
+                large.throughout(
+                        20_000,
+                        () -> assertThat(large.running())
+                                .allMatch(node -> node.peers().missingSites().isEmpty()));
+            }
+        }
+    }
+
+    @Test
     void aReturningLeaderCallsNoLinkAndNoNeighbourDead() {
         world.machine("b-1").losePower();
         world.runFor(6_000);
