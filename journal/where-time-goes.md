@@ -88,6 +88,7 @@ This is `07a20936` with seed 8, which chose 12 parts and a budget of about 9 GB 
 | 2M/s, with a backlog at the producers | 303 | 1.32 | 469,989 | 51, 110 | 26.6 | 3.0 |
 | Up to 6M/s | 123 | 1.65 | 10,330 | 13, 32 | 28.6 | 3.7 |
 
+`tercet verify` found all 133,222 counts right, the whole graph's too, while 36 million edges arrived and 58 million departed.
 Its best quarter of a minute took about 3.5M/s, against the disks' limit of 50. These tables cover the second step, with 521 epochs. A part has passed a step once the first of its replicas has.
 
 | Step | Of | The typical epoch: half, 90%, last, ms | The slowest 1%: half, 90%, last | Limit |
@@ -119,3 +120,7 @@ The leaders' rows add up to under 100, since some machines led nothing. **The ma
 4. **An epoch with a step of the sweep still takes twice as long** as another, 440 to 590 ms. It adds about 110 ms to the median part's own work.
 
 Half as many parts were meant to pay for racing. Where few parts race, they only halve the machines that work. The run cost 168 core-hours.
+
+## With fewer rounds, deeper reads and steadier roles
+
+**Once the false outages are mended, an epoch has three rounds in place of five, reads go ahead across shards and twins stay warm, are 2M/s held, and then 6M/s?** The reads need real disks, and the rest crowded hosts.
