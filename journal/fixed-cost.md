@@ -1,6 +1,6 @@
 # What an idle cluster costs
 
-Ten idle nodes took 1.9 cores, and now take 1.25. **The target of one is still missed.** Timers that ring together saved a tenth. [A lighter transport](calls.md) and [fewer turns and messages](#fewer-turns-and-fewer-messages) came later.
+Ten idle nodes took 1.9 cores, and now take 1.25. **The target of one is still missed.** Timers that ring together saved a tenth. [A later attempt](hand-offs.md) gained little. [A lighter transport](calls.md) and [fewer turns and messages](#fewer-turns-and-fewer-messages) came later.
 
 ## Where it goes
 

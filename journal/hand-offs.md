@@ -1,0 +1,67 @@
+# Trying to halve the fixed cost
+
+**Problem.** Ten nearly idle nodes use [2.95 cores](cost-yardstick.md#processor-time), and switch threads 30,700 times a second. The goal was half of that. **It was missed: on ten nodes nothing that was merged can be told from noise.**
+What did shrink is the part that [grows with the cluster](gossip-of-changes.md). This page has what was tried for the rest, and why it did not help.
+
+## Where it goes
+
+That is about 100 µs for each time that a thread wakes. A profile has no place to attack: the kernel has a sixth to a third, and of our own code only the framing of calls, CBOR and the tunnels reach 5% each. The costliest single frames are the JVM's stubs for calls through interfaces.
+Our reading is [the earlier one](fixed-cost.md#one-thread-for-grpc-and-the-tunnels): each event runs a long way through code that is in no cache. A letter took 180 µs even in a tiny program that had slept for 20 ms.
+
+**The limit,** by reasoning: the ten nodes exchange about 2,000 messages a second, and make some 1,000 synced writes. At 10 µs and 30 µs of work in the kernel, that is 0.05 cores. So the distance is sixty times, but it is spread over ZooKeeper, BookKeeper, Jetty, Netty, Jackson and our own code alike.
+
+## The JVM's options
+
+With so flat a profile, only what makes all code cheaper can help much. Five clusters of ten nodes ran at once on 32 cores, at 5,000 records/s (`experiments/fixed-cost/compilers.sh`). They crowd each other, so compare only within the table. It is one run, and every answer was right.
+
+| Cores, and of those the compiler's | After 60 s | After 130 s | After 200 s |
+|---|--:|--:|--:|
+| As shipped | 3.85, 0.66 | 3.74, 0.50 | 3.46, 0.37 |
+| Compact object headers | 3.96, 0.69 | 3.58, 0.44 | 3.46, 0.37 |
+| The optimising compiler after an eighth of the calls | 3.92, 0.78 | 3.43, 0.42 | **3.14**, 0.18 |
+| Only the quick compiler | 4.20, 0.03 | 4.28, 0.02 | 4.38, 0.01 |
+| Only the quick compiler for libraries, calls and gossip | 4.32, 0.62 | 4.04, 0.41 | 4.13, 0.48 |
+
+None was adopted. Compiling sooner only reaches the same end sooner, and takes more just when a restarted node has the most to do. [The AOT cache](cold-start.md#the-jdks-aot-cache) had lost before, and holds no compiled code.
+
+**Wrong guess.** We took the compiler's 0.4 cores for waste, spent on code that is only lukewarm. But without it the network's threads take 1.6 times as long, which costs more than the compiler does.
+
+## Offloads that wake no thread
+
+A task that offloads wakes a worker, and the worker wakes the tasks' thread again. On [a crowded host](where-time-goes.md) each of those can take milliseconds, several times in each round.
+In [the patch](../experiments/fixed-cost/README.md), any thread may carry the tasks, one at a time. The one that has run the last ready task does its work too, and then goes on with the tasks if no other has taken over.
+
+| A letter between two nodes, three runs in turn | Handed over | With the patch |
+|---|--:|--:|
+| Switches | 7.7, 7.5, 7.7 | 3.9, 3.9, 3.9 |
+| Median, µs | 175, 175, 182 | 143, 159, 136 |
+| p90, µs, on a busy host | 300, 269, 832 | 176, 772, 1,112 |
+| Processor time, with the sleeps between, µs | 378, 377, 390 | 308, 347, 315 |
+
+Three clusters of ten nodes then ran at once on 32 cores, from their 45th to their 75th second. It is one run, on a busy host, and every answer was right.
+
+| | Cores | Without the compiler | Thousands of switches a second | p99, s |
+|---|--:|--:|--:|--:|
+| `4f6c0b59` | 4.18 | 3.37 | 28.5 | 1.11 |
+| `60a8cc5d`, with all that was merged since | 4.14 | 3.36 | 28.2 | 1.11 |
+| That, and the patch | 4.03 | 3.23 | 25.6 | 1.10 |
+
+**It is not merged.** It saves 4%, and needs a private constructor of the JDK. Its effect at the peak is unknown, since those runs were given too little time and were cut off. The risk there is that a thread which has just computed is preempted while it holds the turn.
+Its real promise is on crowded hosts, where it should take two of the five wake-ups out of a round. Run `bin/suite crowded` and `young` with it before deciding.
+
+## What was not built
+
+These sizes are read from the profile.
+
+| Idea | At most | Why not |
+|---|--:|---|
+| Tunnels acknowledge small frames once a second | 3% | A lost frame would no longer be sent again early |
+| BookKeeper and ZooKeeper without their worker threads | 2% | A full journal would then block reads and fences on the same thread |
+| Quorum reads of T shared by a site | 5% | A node asks about 20 times a second, and its reads are shared for 20 ms already. Sharing more makes questions wait |
+| The network's threads wake only every 20 ms | Perhaps a fifth | An epoch crosses the network about eight times, so answers would be 80 ms older |
+| Epochs of 500 ms at low rates | About a fifth | Answers would be older, and the real size has them already |
+
+## What stands in the way
+
+The cost is the number of events times the length of the code that each runs cold. Halving it needs half of the events: fewer lanes, one log for a batch and its receipt, reads of T that are no writes in ZooKeeper, and one message an epoch between any two nodes.
+Each of those is a change of the protocol. For a user, fewer and larger nodes still save more than all of them.
