@@ -40,10 +40,12 @@ def measure(variant: str, arguments: argparse.Namespace, suite_options: list[str
                 _, running_before_s, count_before = first.threads.get(thread, (kind, 0, 0))
                 cores["compiler" if "Compiler" in kind else kind[:8]] += round(1000 * (running_s - running_before_s) / span)
                 switches += count - count_before
-            lines.append(f"{name} from {after} s: {(last.processor_s - first.processor_s) / span:.2f} cores, {switches / span / 1000:.1f}k switches;"
+            busy = (last.processor_s - first.processor_s) / span
+            lines.append(f"{name} from {after} s: {busy:.2f} cores, {switches / span / 1000:.1f}k switches;"
                          + "".join(f" {kind} {cores[kind]}" for kind in ("compiler", "ForkJoin", "work", "tunnels", "net")))
         figures = suite.communicate()[0].strip().split("; ")
-    return "\n".join([*lines, "  " + "; ".join(figure for figure in figures if figure.startswith(("median", "p99", "refusals", "answers")))])
+    service = "; ".join(figure for figure in figures if figure.startswith(("median", "p99", "refusals", "answers")))
+    return "\n".join([*lines, f"  {service}"])
 
 
 def main() -> None:
