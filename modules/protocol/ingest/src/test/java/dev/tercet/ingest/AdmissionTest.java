@@ -18,7 +18,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches of 20,000 records, of which few are distinct so that the test is cheap, against readers of a set speed. */
@@ -267,17 +266,16 @@ class AdmissionTest {
         }
     }
 
-    /** The pause lasts so long for each batch of one epoch, which makes T about 5 s old in both cases. */
     @ParameterizedTest
-    @CsvSource({"100, 2500", "250, 1200"})
-    void aPauseThatGossipCannotExplainRefusesNothing(int epochMs, int pauseMillis) {
+    @ValueSource(ints = {100, 250})
+    void aPauseThatGossipCannotExplainRefusesNothing(int epochMs) {
         try (Cluster cluster = new Cluster(11, Topologies.of(3, 2, Settings.DEFAULT.withEpochs(epochMs, 2)))) {
             Senders senders = new Senders(cluster, 4_000, 1);
             senders.offer(12, "a-1", 10, "b-1", 10);
             cluster.worstLagMillis = 0;
-            cluster.millisPerBatch = pauseMillis;
+            cluster.millisPerEpoch = 5_000;
             senders.offer(1, "a-1", 10, "b-1", 10);
-            cluster.millisPerBatch = 0;
+            cluster.millisPerEpoch = 0;
             senders.offer(15, "a-1", 10, "b-1", 10);
             assertThat(cluster.worstLagMillis).isGreaterThan(5_000);
             assertThat(senders.refused()).isZero();

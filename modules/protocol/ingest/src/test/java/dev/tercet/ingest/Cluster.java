@@ -60,6 +60,7 @@ final class Cluster implements AutoCloseable {
     final Map<String, Node> nodes = new TreeMap<>();
     final Map<String, Reader> readers = new TreeMap<>();
     UnaryOperator<Platform> intercept = UnaryOperator.identity();
+    long millisPerEpoch;
     long millisPerBatch;
     long millisPerEdge;
     long graphBytes;
@@ -257,7 +258,10 @@ final class Cluster implements AutoCloseable {
                 for (int i = 0; i < edges.size(); i++) {
                     sizes.merge(edges.first(i), 1, Integer::sum);
                 }
-                platform.scheduler().sleep(millisPerBatch * sizes.size() + millisPerEdge * edges.size());
+                platform.scheduler()
+                        .sleep((sizes.isEmpty() ? 0 : millisPerEpoch)
+                                + millisPerBatch * sizes.size()
+                                + millisPerEdge * edges.size());
                 long stamp = record.settings().stampOf(epoch.epoch());
                 sizes.forEach((number, size) -> reader.batches
                         .computeIfAbsent(number, _ -> new ArrayList<>())
