@@ -84,7 +84,7 @@ The host took 1.0 and 0.6 cores during `young`, which flatters that gain a littl
 
 **Those copies showed that tracing kept failing at the peak:** 41 times on `young`, and 14 on `kronecker`. We mended three likely causes together. A change log's feed called an epoch of over 4 MB gone, as it had always done. The limit on a sketch's size ignored the heap. And feeds were closed during the empty epochs that refusals leave.
 
-The next runs are of `423b652f`, which has those fixes, [smaller credits](credits.md) and much else. They had no partner, and a busy host, so their rates say little.
+The next runs are of `423b652f`, which has those fixes, [smaller credits](lean-tally.md) and much else. They had no partner, and a busy host, so their rates say little.
 
 | | `young` | `uneven`, for 25 s | `paced`, with its own settings |
 |---|--:|--:|--:|
