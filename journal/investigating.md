@@ -49,4 +49,9 @@ The next step is to forward the question to the number's home site, where most o
 - A day later than T's was a 400. The simulation asked before the first T, when that day is in 1970. An analyst would meet the same with a T that froze yesterday, so today now goes by the clock too.
 - A dated edge was packed into two numbers of 63 bits, whose differences the sorter's files cannot hold. A test with the largest subscriber found it. The date now counts from the export's oldest day.
 - A case that was opened seconds before a scan found the same ring took it in, and showed nothing of that, since it had all the edges already. It now gets the ring's score and reason.
+- An open alert followed a lowered date only after 100 s, on a dense graph whose scans were 150 s behind. Only a scan learnt which dates were lowered. Scans that are over 30 s late now check all open alerts at the newest T. A single scan that takes a minute would still break the promise.
 - The Java client would send `if_members` as an array, and the server took only a text. Nothing had used the two together.
+
+## Headroom is not built
+
+`tercet plan` takes subscribers, rate and retention, and the metrics show the processors' use and the reserve. Nothing says yet what share of its capacity a running cluster uses, which resource limits it, or how long its disks and memory will last. The plan is not calibrated against measured runs either. Both should start from the costs of the next run at the real size.

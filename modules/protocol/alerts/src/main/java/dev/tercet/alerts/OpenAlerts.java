@@ -34,6 +34,7 @@ final class OpenAlerts {
     private final NavigableSet<Long> round = new TreeSet<>();
     private boolean needsRound = true;
     private long seenPosition = Long.MAX_VALUE;
+    private long followedAheadAt;
 
     OpenAlerts(AlertTuning tuning, CountedGraph graph, AlertStore store) {
         this.tuning = tuning;
@@ -56,6 +57,18 @@ final class OpenAlerts {
         } catch (TercetException e) {
             LOG.debug("Could not check the dates in open alerts: {}", e.getMessage());
             needsRound = true;
+        }
+    }
+
+    /**
+     * For scans that are late, and so have yet to learn what was lowered lately. It goes through all alerts, but only
+     * once for each newest stamp, so that the scans can catch up.
+     */
+    void followAhead(long newest) {
+        needsRound = true;
+        if (newest > followedAheadAt) {
+            followedAheadAt = newest;
+            follow(newest, null);
         }
     }
 

@@ -240,7 +240,11 @@ final class Scanner {
                 .forEach(some -> lifecycle.raise(some, stamp, tuning.quietMillis));
         slow.follow(newest());
         if (state.record().format() >= Dates.LOWERINGS_FORMAT) {
-            open.follow(stamp, followsOn ? lowered.ends() : null);
+            if (graph.isLongAgo(stamp)) {
+                open.followAhead(newest());
+            } else {
+                open.follow(stamp, followsOn ? lowered.ends() : null);
+            }
         }
         Long unsearchedFrom = lowered.unsearched().values().stream()
                 .map(Place::epoch)

@@ -824,6 +824,33 @@ class AlertsTest {
                                 + LocalDate.ofEpochDay(day / DAY_MILLIS) + ".");
     }
 
+    @Test
+    void itDoesNotWaitForScansThatAreLate() {
+        start(3);
+        long now = save(clique(ring(0, 6)));
+        world.runFor(SCANNED_MILLIS);
+        world.cutSite(2);
+        for (int call = 0; call < 30; call++) {
+            save(Edges.wrap(1_000_008_000 + call, 1_000_008_500 + call));
+            world.runFor(10_000);
+        }
+        raise(1);
+        long day = (now / DAY_MILLIS - 4) * DAY_MILLIS;
+        saveAt(day + HOUR_MILLIS, couples(ring(0, 6)));
+
+        world.heal();
+        for (int second = 0; second < 60 && !list("b-2").getLast().reason().contains("Earlier calls"); second++) {
+            world.runFor(1_000);
+        }
+
+        assertThat(list("b-2")).as("the scans have not reached the second ring").hasSize(1);
+        assertThat(ask("b-2", alerts -> alerts.get(1)).edges())
+                .filteredOn(edge -> edge.firstSeen() == day)
+                .hasSize(3);
+        world.runFor(60_000);
+        assertThat(list("b-2")).hasSize(2);
+    }
+
     /** With tiny sizes, a scan lists twelve lowered dates. */
     @Test
     void soDoesOneAmongMoreLoweredDatesThanAScanLists() {
