@@ -17,5 +17,5 @@ It put a sweep of under 1 MB at up to 23 s, where the full pace takes 5 s. The p
 **Why it is open.** The estimate is what keeps T fresh on slow machines, so the second row is no fix. A sweep might begin at the pace that the last one has proved, or the estimate might leave out an epoch's fixed time.
 Neither has been tried. The judge keeps its 120 s, since the second row shows that they can be met.
 
-**Test.** `SlowPlanTest` runs that seed in place of `SimulationTest`, and is expected to fail. It demands an end within 150 s, and that every other promise holds.
-For that, a change of plan that is all that is left after 120 s fails its seed, but the run goes on for up to 30 s, and then to the audit.
+**Test.** There is none that fails. The seed ran apart as a known bug until the redesigns of format 11 changed its timing. It now ends within the 120 s, and is among the default seeds again.
+Nobody has changed the estimate, so the cause is taken to remain, and another seed may show it.

@@ -78,9 +78,6 @@ final class Cluster {
 
     private final List<Counters> counters = new ArrayList<>();
 
-    /** It fails the seed without ending the run. */
-    Optional<Violation> latePlan = Optional.empty();
-
     /** As the operator wants it. */
     private Topology topology;
 

@@ -10,23 +10,15 @@ import org.slf4j.LoggerFactory;
 /** A frozen T is always safe, so after the faults the cluster must also catch up, and report that it is redundant. */
 final class Recovery {
     static final String PROMISE = "catches up";
-    static final String PLAN_IN_TIME = "ends a change of plan in time";
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final long TIMEOUT_MILLIS = 120_000;
     private static final long AFTER_A_SYNC_MILLIS = 15_000;
 
-    /** A change of plan that is late fails the seed, but may take this much longer, so that the audit still runs. */
-    private static final long LATE_PLAN_MILLIS = 30_000;
-
     /** Status comes from gossip, so for a moment it may still describe the time before the heal. */
     private static final long GOSSIP_MILLIS = 3_000;
 
-    private record Lack(String words, boolean isOnlyOfCopies, boolean isOnlyOfTriples) {
-        Lack(String words, boolean isOnlyOfCopies) {
-            this(words, isOnlyOfCopies, false);
-        }
-    }
+    private record Lack(String words, boolean isOnlyOfCopies) {}
 
     private final Cluster cluster;
 
@@ -42,13 +34,8 @@ final class Recovery {
         cluster.orderChanges();
         cluster.sleep(GOSSIP_MILLIS);
         for (Optional<Lack> lack = lack(healedMillis); lack.isPresent(); lack = lack(healedMillis)) {
-            long lateMillis =
-                    cluster.now() - healedMillis - (lack.get().isOnlyOfCopies ? copiesMillis : TIMEOUT_MILLIS);
-            if (lateMillis > (lack.get().isOnlyOfTriples ? LATE_PLAN_MILLIS : 0)) {
+            if (cluster.now() - healedMillis > (lack.get().isOnlyOfCopies ? copiesMillis : TIMEOUT_MILLIS)) {
                 throw new Violation(PROMISE, lack.get().words);
-            }
-            if (lateMillis > 0 && cluster.latePlan.isEmpty()) {
-                cluster.latePlan = Optional.of(new Violation(PLAN_IN_TIME, lack.get().words));
             }
             cluster.sleep(500);
         }
@@ -106,10 +93,7 @@ final class Recovery {
                                 status.heldBackBy(),
                                 status.repairs(),
                                 status.moves());
-                boolean isOnlyOfTriples = isServing
-                        && status.redundant()
-                        && status.moves().stream().allMatch(move -> move.part().equals(Status.Move.TRIPLES));
-                return Optional.of(new Lack(words, isServing, isOnlyOfTriples));
+                return Optional.of(new Lack(words, isServing));
             }
             if (cluster.isLeaving(machine)) {
                 return Optional.of(new Lack(machine.name() + " was removed, and has not stopped", true));

@@ -69,11 +69,8 @@ final class Simulation {
                             ? platform -> plantedBug.apply(UpgradeOperator.foundingInTheFirstFormat(platform))
                             : plantedBug));
             History history = simulation.history;
-            List<Violation> violations = Stream.of(
-                            simulation.perform(scenario.acts()),
-                            simulation.cluster.latePlan.stream().toList(),
-                            Checker.judge(history))
-                    .flatMap(List::stream)
+            List<Violation> violations = Stream.concat(
+                            simulation.perform(scenario.acts()).stream(), Checker.judge(history).stream())
                     .filter(violation -> scenario.promises(violation.promise()))
                     .toList();
             return new Outcome(
