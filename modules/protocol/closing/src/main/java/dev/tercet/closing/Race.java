@@ -48,6 +48,8 @@ final class Race {
 
     private final Queue<Spell> recent = new ArrayDeque<>();
 
+    private long loadedSinceMillis = Long.MAX_VALUE;
+    private boolean wasLate;
     private boolean staysWarm;
     private boolean hasTimeToSpare;
     private Optional<String> loadedTwin = Optional.empty();
@@ -144,12 +146,23 @@ final class Race {
         }
         // One burst of records wakes nobody, and one gap ends no race.
         boolean isLoaded = loaded > (staysWarm ? 0 : recent.size() / 2);
+        boolean isSteady = isSteady(isLoaded);
         boolean couldRace = own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
         staysWarm = isLoaded
-                && (staysWarm || couldRace || busy < tuning.warmShare)
+                && (staysWarm || isSteady && (couldRace || busy < tuning.warmShare))
                 && !saving.isWaiting()
                 && state.record().topology().nodeNames(state.site()).size() >= tuning.leastRacingNodes;
         hasTimeToSpare = staysWarm && (hasTimeToSpare || couldRace);
+    }
+
+    /** A sudden load on cold machines is held up before it reaches the team, which then only seems to have time to spare. */
+    private boolean isSteady(boolean isLoaded) {
+        long now = scheduler.monotonicMillis();
+        long ageEpochs = state.record().settings().epochAt(scheduler.wallMillis())
+                - state.progress().watermark();
+        loadedSinceMillis = isLoaded ? Math.min(loadedSinceMillis, now) : Long.MAX_VALUE;
+        wasLate = isLoaded && (wasLate || ageEpochs > state.record().epochs(tuning.timelyMillis));
+        return isLoaded && now - loadedSinceMillis >= (wasLate ? tuning.roughStartMillis : tuning.smoothStartMillis);
     }
 
     private boolean isWorthRacing(Effort effort) {

@@ -128,6 +128,15 @@ public final class ClosingTuning extends DerivedSection {
     /** Twins stay warm, which costs about a tenth more processor time, once the team is busy for less than this share. */
     public final double warmShare = 0.8;
 
+    /** Neither begins until the load has lasted this long. */
+    public final long smoothStartMillis = shrink(3_000, 0);
+
+    /** If T has been late meanwhile, they wait this long, by when the compiler has done most of its work. */
+    public final long roughStartMillis = shrink(30_000, 0);
+
+    /** For that purpose T is late beyond this age. */
+    public final long timelyMillis = deadlines.lateMillis / 2;
+
     /** Both end when the team is busy for more than this share of its time. */
     public final double overloadedShare = 0.93;
 
