@@ -78,7 +78,10 @@ class LeaderTest {
         rig.assertCatchesUp();
         rig.world.runFor(1_000);
         assertThat(rig.stagesDuring(1_000, List.of(SPARE))).contains(Stage.COMPUTING);
-        assertThat(rig.count(Counter.GRAPH_LEADER_STARTS, ALL_BUT_THE_FIRST)).isGreaterThanOrEqualTo(starts + 6);
+        assertThat(ALL_BUT_THE_FIRST)
+                .allMatch(node -> rig.stagesDuring(500, List.of(node)).contains(Stage.COMPUTING));
+        // One that hears of the new leader before it hears of the death need not start again at all.
+        assertThat(rig.count(Counter.GRAPH_LEADER_STARTS, ALL_BUT_THE_FIRST)).isLessThanOrEqualTo(starts + 6);
 
         rig.boot("a-1");
         rig.world.runFor(8_000);
