@@ -17,7 +17,7 @@ A part's second replica at its duty's home is in one of three states, and choose
 | It only stores | Smaller sites, idle duties and overloads | It wakes after 1.6 s of a slow leader, and then races |
 
 A leader is slow if it works for over 40% of its time and twice as long as the team's median, or if its node [crawls](slow-machines.md). Racing and warmth both end when the team is busy for over 93% of 5 s while its median leader works for over 45%.
-They then stay off for a minute, and longer each time. A team that is saturated while most of its leaders only wait goes on racing, since it has stragglers.
+Neither begins until the load has lasted 3 s, or 30 s if T has been late. After an overload they stay off for a minute, and longer each time. A team that is saturated while most of its leaders only wait goes on racing, since it has stragglers.
 
 - **Leaders come and go without a new start.** A leader listens to whichever nodes say that they lead the other parts, and takes the first copy of each message. It starts again only if some part has lost all its leaders.
 - **Only a whole part can cause a rewind.** Every leader of it must have asked for messages that are gone. A leader keeps its messages for 3 s and within 4 MB, and always the last two rounds.
@@ -37,6 +37,7 @@ These are single runs of `TMPDIR=/dev/shm bin/suite stragglers --capacity 4.5M -
 | The first version | Race whenever the team is under 70% busy | 1.86; 4.63 | 0 | 26.1 |
 | `5308ae04` | Store, and wake for a slow leader | 1.63; 4.91 | 0 | 23.4 |
 | The same with `-Dwarm=true` | Warm | Void | | |
+| `e37a00e0` | Warm, but resting when the trouble began | 1.04; 4.02 | 0 | 24.5 |
 
 **Racing all the time lost here.** In the first version the delay had fallen to 1.2 s when the races began, and then rose to 5.7 s before any host was troubled. They ended, came back after their rest, and did the same again.
 The 24 nodes already keep 23 of the 32 cores busy, and their caches are too small for two leaders. We first blamed the caches. But a node that later led two parts took only 1.2 times as long for each, so it was probably the processors. We did not separate the two.
@@ -46,12 +47,17 @@ The rule for starting is therefore a prediction from the median leader's own wor
 
 **Warm twins cost no delay.** The void run had 0.9 s in its calm half minute too. Then its host took 5.3 cores on average, and the cluster fell to a quarter of its load. So nothing here helps when the whole machine is short.
 
+**But they made a cold start worse.** The first seconds of load had delays of 7.7 s without them, 12 s in the void run, and 14.5 s at `e37a00e0`, with 3,160 refusals. Cold lanes and gateways hold the load up, so the team seemed to have time to spare.
+By our reading of the counters, the overload that followed sent the twins to rest for a minute, and 21 replicas then woke in the midst of the trouble. Hence the wait of 30 s after a late T. That run also named one healthy node as slow.
+
+**At the peak the default does not race.** `settled` on two nodes a site had no race and no waking at `5308ae04`, so there it costs only the kept messages. That was not repeated with the shorter spells.
+
 In `StragglersTest`, which has idle processors, twins race all the time. Its p99 fell from between 3.5 and 9.8 s to 2.4 s by racing alone, and to between 1.1 and 1.8 s once tallies, lanes and gateways had left the slow node too.
 
 ## Lookups that run ahead
 
 The rival looks the next epoch's records up in the shards' files while a leader waits for its team. Files never change, so nothing has to be undone. [It is a patch](../experiments/racing/README.md).
-It has not been timed.
+**It lost.** The peak of `bin/suite settled --capacity 4M --seconds 85` was 2.96M/s without it and 2.59 with it, in one run each. A record cost 9.2 and 10.3 µs, since the patch unpacks and sorts twice, and the processors were full. It might gain where they are idle, which was not tried.
 It cannot help the yardstick, by reasoning: the slow leader never waits, and a team that keeps up has no next epoch yet. Its other half, a twin that warms up before it takes over, is in the product.
 
 ## Bugs on the way
@@ -76,6 +82,6 @@ Letters still grow with the square of the machines: at 1,000 each would get abou
 - Twins at a site of two or three nodes wake only for a slow leader, so its onset still costs a few seconds there.
 - No node knows how busy its processors are. Many nodes on one machine can each look idle enough to race, and then overload it for 5 s before they stop.
 - A pair whose two machines both crawl still holds its team up. Nothing moves a replica for that.
-- The thresholds were chosen from three runs. What warm twins cost at the peak was not measured, and neither was a race on real disks.
+- The thresholds were chosen from four runs. What warm twins cost at the peak was not measured, and neither was a race on real disks.
 - Until format 11 is finalized nobody races, and so a slow node keeps its graphs.
 - A dispute between twins' messages may leave all logs equal, since the wrong copy may have been used everywhere. It can then be ended, and only [the instructions](../docs/emergencies.md#tallies-disagree) say to restore.
