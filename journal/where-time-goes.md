@@ -124,3 +124,59 @@ Half as many parts were meant to pay for racing. Where few parts race, they only
 ## With fewer rounds, deeper reads and steadier roles
 
 **Once the false outages are mended, an epoch has three rounds in place of five, reads go ahead across shards and twins stay warm, are 2M/s held, and then 6M/s?** The reads need real disks, and the rest crowded hosts.
+
+This is `e37a00e0` with seed 9 and default settings. **It held 2M/s, and took 4.6M/s of 6. The p99 of 4.4 s is far from the goal of 1.6.**
+These hosts were much quieter: they took 0.18 cores on average, and over one from only two machines. So compare it with [the release's runs](real-size.md#with-todays-admission), which had such hosts, and not with the two above. Those had a p99 of 4.3 s and took 3.4M/s, with a smaller budget of memory. **It has not been shown on crowded hosts.**
+
+| Offered | Seconds | Taken, M/s | Refusals | Record to answer: median, p99, s | Oldest T, s | Copies between sites |
+|---|--:|--:|--:|--:|--:|--:|
+| Up to 2M/s, from cold caches | 90 | 1.82 | 314 | 1.5, 11.0 | 5.4 | 2.55 |
+| 2M/s | 200 | 1.99 | 151 | 1.6, 4.4 | 4.8 | 2.46 |
+| Up to 6M/s | 130 | 4.61 | 2,774 | 3.3, 13.1 | 6.8 | 2.21 |
+| 2M/s, while a machine loses power and starts 20 s later | 150 | 2.00 | 300 | 1.5, 4.4 | 4.4 | 2.52 |
+
+The death left 21 questions unanswered, all at its own site. Its disk did not drop unsynced writes. VERIFY3
+
+| Step | Of | At 2M/s, the typical epoch: half, 90%, last, ms | The slowest 1% | Offered 6M/s, the typical epoch | The slowest 1% | Limit |
+|---|--:|--:|--:|--:|--:|--:|
+| Sealed | 10 lanes | 108, 188, 188 | 231, 1,143, 1,143 | 110, 188, 188 | 181, 786, 786 | 165 |
+| Begun | 60 parts | 328, 528, 541 | 2,446, 3,081, 3,089 | 308, 1,534, 1,549 | 1,748, 5,589, 5,597 | 290 |
+| Closed | 60 parts | 593, 846, 859 | 2,531, 3,267, 3,276 | 645, 1,977, 1,993 | 1,992, 5,836, 5,844 | 330 |
+| Tallied | 60 parts | 895, 926, 952 | 3,298, 3,314, 3,403 | 2,016, 2,039, 2,066 | 5,853, 5,914, 5,921 | 455 |
+| Published | | **1,269** | **3,698** | **2,383** | **6,150** | **630** |
+
+So at 2M/s the typical epoch takes twice the limit, and the slowest 1% six times. The rate is a tenth of what the disks allow.
+
+| A machine's time: the mean, and the most | At 2M/s | Offered 6M/s |
+|---|--:|--:|
+| Computing: cores that the node used, of four | 0.68, 1.07 | 0.70, 1.45 |
+| Cores that its host took | 0.18, 1.38 | 0.16, 1.64 |
+| Sending, MB/s | 3.9, 13 | 6.4, 27 |
+| On disk: share of the time with a request in flight | 17%, 29% | 17%, 36% |
+| Reads a second | 12,000, 22,000 | 12,000, 31,000 |
+| Its leaders, in percent of one: their own work | 26, 47 | 27, 68 |
+| Waiting for their teams' letters | 20, 41 | 23, 79 |
+| Waiting for the lanes | 31, 56 | 18, 46 |
+| Parts of a team's 12 that raced | 4 to 8 | 2 to 3 |
+
+| The longest stretch of an epoch's way | At 2M/s | Offered 6M/s |
+|---|--:|--:|
+| A team's wait for its earlier epochs | 40% | 74% |
+| A part on a slower machine, with no more records than the others | 25% | 14% |
+| Publishing | 21% | 5% |
+| A lane's seal | 9% | 3% |
+| A part with more records | 1% | 0% |
+
+## What stands in the way now
+
+The machines are five sixths idle at the peak, so this is still a matter of how they coordinate. These are in the order of their likely gain. The figures are measured, and the cures are guesses.
+
+1. **An epoch's price hardly depends on its records.** A part's own work was about 75 ms for 15,000 records, and about 100 ms for 44,000. The team needed over twice that, since its slowest member took twice the median.
+   With 12 parts the lanes fill an epoch every 250 ms until T is late, since stamps are always coarse only from 16 parts. So a team was busy for about 55% of the time at 2M/s, and any delay took long to work off. That threshold should follow what an epoch costs.
+2. **An epoch with a step of the sweep** still has 100 ms more of own work, and takes twice as long. Reading its rows between the epochs has not cured that.
+3. **Racing stops under load,** when it is needed, though the processors are idle. Its rule looks at the leader's share of time, and a leader uses little more than one thread.
+4. **Lanes still move too readily.** Ten changed their leader in four minutes with no fault, and each takeover took 0.5 to 1.8 s, in which the lane sealed nothing. Their logs changed machines 82 times. That is probably most of the p99 at 2M/s, where acknowledgements alone had a p99 of 2.5 s.
+5. **Publishing takes 320 ms, where 180 are needed.**
+6. **A read takes 1.9 ms,** twenty times as long as on an idle disk, since an epoch asks for all of its pages at once.
+
+This run cost 170 core-hours.

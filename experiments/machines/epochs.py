@@ -19,6 +19,7 @@ from typing import NamedTuple
 STEPS = ("SEALED", "BEGUN", "OWN", "CLOSED", "TALLIED", "PUBLISHED")
 # Twice the median is well outside the scatter of healthy parts.
 UNUSUAL = 2
+SLOWEST_EPOCH_S = 60
 
 
 class Passing(NamedTuple):
@@ -49,8 +50,8 @@ class Track:
 Tracks = dict[str, dict[str, Track]]
 
 
-def read(logs: list[Path], since_millis: float) -> Tracks:
-    """What was logged earlier may be of a node's warm-up, or of lanes and parts that are gone."""
+def read(logs: list[Path], since_s: float, until_s: float) -> Tracks:
+    """What was logged at other times may be of a node's warm-up, or of lanes and parts that are gone."""
     tracks: Tracks = defaultdict(lambda: defaultdict(Track))
     for log in logs:
         with gzip.open(log, "rt") if log.suffix == ".gz" else log.open() as lines:
@@ -58,7 +59,7 @@ def read(logs: list[Path], since_millis: float) -> Tracks:
                 moment, _, _, step, epoch, records, own, who = words
                 millis = 1000 * datetime.fromisoformat(moment).timestamp()
                 passing = Passing(millis, int(epoch), log.name.split(".")[0], int(records), int(own))
-                if millis >= since_millis:
+                if since_s <= millis / 1000 <= until_s:
                     tracks[step]["T" if step == "PUBLISHED" else who.strip()].passings.append(passing)
     for track in (track for step in tracks.values() for track in step.values()):
         track.settle()
@@ -106,7 +107,7 @@ parser.add_argument("--seconds", type=float, default=60)
 parser.add_argument("--epoch-ms", type=int, default=250)
 arguments = parser.parse_args()
 
-all_tracks = read(arguments.logs, 1000 * (arguments.until - arguments.seconds))
+all_tracks = read(arguments.logs, arguments.until - arguments.seconds, arguments.until + SLOWEST_EPOCH_S)
 filled = sorted({passing.epoch for track in all_tracks["CLOSED"].values() for passing in track.passings if passing.records
                  and 0 <= arguments.until - passing.epoch * arguments.epoch_ms / 1000 < arguments.seconds})
 epochs = [found for epoch in filled if (found := passings_of(all_tracks, epoch))]
