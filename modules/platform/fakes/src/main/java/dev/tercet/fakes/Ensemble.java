@@ -128,6 +128,16 @@ final class Ensemble {
         return null;
     }
 
+    /** Whether the machines and the links allow a majority, whatever is on the voters' disks. */
+    boolean areMostInTouch() {
+        List<Machine> running = voters.stream().filter(Machine::isRunning).toList();
+        return running.stream()
+                .anyMatch(one -> running.stream()
+                                .filter(other -> links.isOpenBothWays(one, other))
+                                .count()
+                        > voters.size() / 2);
+    }
+
     private Machine leader() {
         return Objects.requireNonNull(leader);
     }

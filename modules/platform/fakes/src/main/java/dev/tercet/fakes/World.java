@@ -67,6 +67,11 @@ public final class World implements AutoCloseable {
         ensemble.makeFallible(seed, rule);
     }
 
+    /** There is one voter at each site, without the third that a real cluster of two sites has. It draws nothing. */
+    public boolean areMostVotersInTouch() {
+        return ensemble.areMostInTouch();
+    }
+
     /** The topology that the world began with. */
     public Topology topology() {
         return topology;

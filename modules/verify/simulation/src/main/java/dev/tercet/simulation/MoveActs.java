@@ -3,7 +3,6 @@ package dev.tercet.simulation;
 import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
-import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -69,25 +68,13 @@ final class MoveActs {
             case 2 -> changes.orderAny();
             default -> {
                 retirement.run();
-                // A storm in its place can leave most voters stopped. Recovery demands the change once they are back.
-                if (!areMostVotersRunning()) {
+                // A storm in its place can leave the voters stopped or apart. Recovery then demands the change.
+                if (!cluster.world.areMostVotersInTouch()) {
                     return;
                 }
             }
         }
         cluster.orderChanges();
-    }
-
-    /** The simulated registry has one voter at each site, without the third that a real cluster of two sites has. */
-    private boolean areMostVotersRunning() {
-        Topology topology = cluster.record().topology();
-        List<String> voters = topology.voters().subList(0, topology.regions());
-        return 2
-                        * voters.stream()
-                                .map(cluster.world::machine)
-                                .filter(Machine::isRunning)
-                                .count()
-                > voters.size();
     }
 
     /** Nothing is destroyed, so these faults may strike at every site. */
