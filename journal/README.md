@@ -6,6 +6,20 @@ The testers, reviewers and developers in these pages were language models. The c
 
 ## The newest decisions
 
+- [where-time-goes](where-time-goes.md): each step of an epoch at the real size, beside its limit, and what stands in the way.
+- [racing](racing.md): twins that compute side by side, when they do, their rival, and the default number of parts.
+- [slow-gateways](slow-gateways.md): how gateways, lanes and a site's gossip leave a machine that stalls or crawls.
+- [two-ways-for-credits](two-ways-for-credits.md): how the credits reach T without any one machine.
+- [few-rounds](few-rounds.md): an epoch in three rounds.
+- [sketches](sketches.md): a shadow site that writes its change log from a bit for each record.
+- [lean-tally](lean-tally.md): a tally that touches a subscriber once, and credits in fewer bytes.
+- [one-reading](one-reading.md): a sweep that reads the graph once in a period, and the pause after a long stop.
+- [rows-for-lookups](rows-for-lookups.md): why the files keep their code, and what the cache gained.
+- [sifted-rows](sifted-rows.md): where the core's time goes on `kronecker` and `warm`, and why bitmaps did not help.
+- [gossip-of-changes](gossip-of-changes.md): what grew with the square of the machines, and what still does.
+- [hand-offs](hand-offs.md): why neither the JVM's options nor fewer hand-offs halved the fixed cost.
+- [second-site-pace](second-site-pace.md): when lanes slow down for a site that keeps losing ground.
+- [investigating](investigating.md), [days](days.md) and [slow-rings](slow-rings.md): questions, surges and alerts over days and weeks.
 - [format-11](format-11.md): the rules by which several redesigns share one upgrade.
 - [lowered-dates](lowered-dates.md): first calls that come last raise their alerts, and open alerts follow them.
 - [rings-amid-growth](rings-amid-growth.md): fast growth excuses only the kinds of group that it brings in numbers.
@@ -72,7 +86,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [beyond-memory](beyond-memory.md): fewer and larger reads, a shadow site that stands by, and three kinds of cache.
 - [strands](strands.md): several threads in a part without changing a stored byte, and why one machine is still slower than it was.
 - [large-sites](large-sites.md): what grows with the square of the machines, and why 150 of them were half idle.
-- [failover](failover.md): where the seconds go when a machine dies, and what did not shorten them.
+- [failover](failover.md): where the seconds go when a machine dies, and what shortened them.
 - [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk, the steps of an epoch, hubs, and what they cost.
@@ -119,7 +133,6 @@ The testers, reviewers and developers in these pages were language models. The c
 - [settled](settled.md): a graph after months, at any size, and how its counts are checked while edges depart.
 - [settled-speed](settled-speed.md): what held the rate on a settled graph back, and what each cure gained.
 - [real-size](real-size.md): 900 million subscribers on 120 machines, and ten machines against forty.
-- [where-time-goes](where-time-goes.md): each step of an epoch on those machines, beside its limit, and who is last.
 - [past-runs](past-runs.md): every measured run up to `7af7dd32`, on one machine and on many.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
 - [one-machine](one-machine.md): where a local cluster's cores went, and how most of the loss was won back.
