@@ -135,7 +135,7 @@ These hosts were much quieter: they took 0.18 cores on average, and over one fro
 | Up to 6M/s | 130 | 4.61 | 2,774 | 3.3, 13.1 | 6.8 | 2.21 |
 | 2M/s, while a machine loses power and starts 20 s later | 150 | 2.00 | 300 | 1.5, 4.4 | 4.4 | 2.52 |
 
-The death left 21 questions unanswered, all at its own site. Its disk did not drop unsynced writes. VERIFY3
+The death left 21 questions unanswered, all at its own site. Its disk did not drop unsynced writes. `tercet verify` found all 159,309 counts right, of the whole graph and the watched subscribers.
 
 | Step | Of | At 2M/s, the typical epoch: half, 90%, last, ms | The slowest 1% | Offered 6M/s, the typical epoch | The slowest 1% | Limit |
 |---|--:|--:|--:|--:|--:|--:|
