@@ -22,6 +22,8 @@ The least is three: one for the offers, one to scatter a row over a hub's slices
 
 `FewRoundsTest` counts these, but for the credits. Without retention, an epoch with hubs has three rounds in place of four. By the code, a leader leaves its turn 7 times in a plain epoch, where it did so 11 times.
 
+The time that this saves on crowded hosts was not measured by itself. [On 32 cores](rows-for-lookups.md#on-32-cores) it was timed with two other changes.
+
 - **Due edges depart where they are found.** The sweep finds a hub's edge in the slice at the other end's part, which is just where the pass needs it. The first message says whether anything was due, and whether some part has more than a pass may take. Only then do the rest take the old way, as erasures do. A turn may have moved them by then.
 - **A hub's records travel beside the offers.** We had thought that they must come first, since an offered row has to carry its changes. But an edge sees only the changes above its other end, and a hub that is the smaller end is below. The part that receives such a record holds both of its entries, so it learns of them before it intersects anything.
 - **The pass renews the ages.** So a new edge is looked up once, and not twice. A hub that turns in the same pass must take the new ages along, though they have not been applied yet.

@@ -22,12 +22,16 @@ Entries that move in, with a hub's turn or a transfer, bring old ages, and end a
 
 For the same reason a leader can read for the next step while that epoch is still being filled. That also holds for plain laps, and in format 10.
 
+On 32 cores at 2M records/s, where `settled` has nine laps, the sweep now takes 0.07 to 0.10 µs a record, against 0.18 in [one earlier run](cost-yardstick.md#processor-time).
+
 What this gives up is the first option's 0.3 µs. Much of that belongs to the workload: in `settled` a quarter of all edges is due in the first period, where a steady graph has at most a thirtieth, which is about one edge in a row.
 
 ## The upgrade
 
 An old age says only at which plain visit its edge is due. Any other visit is early, or up to a whole slack late, as it was [after a restore](bugs/restored-edges-stay-longer.md). So the era of an edge's last record decides its phase, and both sweeps run until the old edges have gone.
 An upgraded cluster therefore reads less only one window later. No edge leaves at another moment than it would have. With one lap, which is any window under an hour, nothing changes.
+
+Four real nodes were upgraded from `3cb1708c` one at a time, with 21 laps and 10,000 records/s, and then finalized. The cluster began its new era by itself, 149,601 edges departed, and all 5,950 counts were right.
 
 ## A pause
 
@@ -39,6 +43,8 @@ If that is over 100 s, the next era gets an epoch `resumes`, before which it has
 | An era with a long window, and then the old one again | It takes two of the seven |
 | A list of pauses beside the eras | An age wraps round five periods after it is due. Only a new era can tell overdue edges from young ones |
 | Always pause | Seven restarts in a window would use up the eras, and a short stop would keep edges for a whole period more |
+
+`LongStopTest` has T fresh within 30 s of a day's stop, in virtual time. No large graph was timed after a stop or a restore.
 
 A record from within the pause gets the age of the first visit after it, at the earliest. That is when its edge would leave anyway, and it keeps that age from wrapping too.
 

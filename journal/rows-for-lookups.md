@@ -5,7 +5,7 @@
 On [`settled`](cost-yardstick.md#processor-time), half of a record's 11 µs goes into the store: 2.07 for reading pages, 1.26 for lookups, 1.08 for rewriting, and 0.97 for intersecting. A probe with rows of four bytes a neighbour had made lookups twice as fast, and new edges three times.
 The rule was to take that layout if `settled` gained 15%. The least that a lookup can cost is about two cache misses, which overlap in a batch: some 50 ns.
 
-All figures here are measured on a busy machine, on which one thread was about half as fast as on a quiet one. The two sides of each comparison ran side by side, unless it says otherwise.
+Except on 32 cores, the figures here are measured on a busy machine, on which one thread was about half as fast as on a quiet one. The two sides of each comparison ran side by side, unless it says otherwise.
 
 ## Fixed width in the files lost
 
@@ -48,6 +48,21 @@ So at the real size, the same memory holds 1.44 times as many edges. That matter
 
 **The price** is a copy that takes twice as long, which 35 lookups of that page repay. A cold cache would pay it all in its first epochs, so now only one lookup in four may make a copy. The sweep reads whole pages again, since it [reads each only once](one-reading.md).
 Rows whose numbers each lie in a narrow range of their own would take more room than before. A page whose copy would be larger than itself gets none.
+
+## On 32 cores
+
+`TMPDIR=/dev/shm bin/cost settled --rate 2M --seconds 76 --after 50 --span 20 --without-fixed --depth sample` ran in turn on `7816f4d3`, and on the same without three changes: these half pages, [fewer rounds](few-rounds.md), and the reading ahead that is described below. They were not timed apart, and nor was the peak. Every checked answer was right.
+
+| | Without | With |
+|---|--:|--:|
+| µs a record, in the window | 11.27, 11.04, 11.10 | 10.19, 10.36, 10.66 |
+| Lookups | 1.27, 1.26, 1.34 | 0.95, 0.95, 1.01 |
+| Reading and copying pages | 1.96, 1.89, 2.02 | 1.72, 1.84, 1.86 |
+| The median leader's computing, % of the time | 84, 77, 76 | 64, 62, 64 |
+| p99 after the first minute, s | 1.35, 1.34, 1.46 | 1.22, 1.31, 1.26 |
+| Refusals, from the first second on | 3,458, 130, 815 | 453, 338, 555 |
+
+That is 7% of a record, and far from the half again that the peak should gain. The first run with the changes took 100 s longer, with all cores busy, and its load began that much later. We did not find out why.
 
 ## What else was tried
 
