@@ -97,7 +97,9 @@ The next runs are of `423b652f`, which has those fixes, [smaller credits](lean-t
 
 On `paced` the sketches take 0.3 bytes a record, and the credits 2.6 to 5, more as the graph grows.
 
-**The goal of a p99 of 1.1 s is missed.** The first version had 1.38 s, on colder JVMs. The shadow's tallies now wait for credits that have first crossed from the home, but the simulation puts that at only 30 to 90 ms. We have not found the rest.
+`settled` at 2M records/s sent 13.1 to 13.3 bytes a record at `7816f4d3`, in three runs. That is 2.37, 2.43 and 2.41 copies, where `3cb1708c` has 3.5 and the goal is 2.5. The smaller credits and the new sweep share that gain, and the bytes were not divided by kind.
+
+**On `paced` the goal of a p99 of 1.1 s is missed.** The first version had 1.38 s, on colder JVMs. The shadow's tallies now wait for credits that have first crossed from the home, but the simulation puts that at only 30 to 90 ms. We have not found the rest.
 
 ## What stands in the way
 
