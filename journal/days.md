@@ -50,6 +50,8 @@ The files would take about 290 GB in all, and the log is kept up to a quarter lo
 
 ## What failed
 
+- **"A copied log reaches as far back as its donor's list."** In seed 4,000,025 a tally was copied from a damaged twin, whose log began later than any replica's list ended. It would have stayed unverified for 19 minutes, until their folds had caught up.
+  A donor now folds ahead for the asker, and keeps the files of the list that it has lent for as long as they are being fetched. That also ends a race with the next fold on a slow link.
 - The first restore lost all days, because a node rebuilds the proposed record field by field, and left the new one out.
 - We took a new cluster's first epoch for the moment of its founding. It is 0, so such a cluster has kept days since ever, and `since` is the plain midnight.
 

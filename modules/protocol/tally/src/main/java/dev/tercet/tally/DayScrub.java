@@ -42,7 +42,14 @@ final class DayScrub {
         this.others = others;
     }
 
-    ReplicaCopy.DayOffer offer() {
+    /** For a replica whose log fits only a list that reaches this epoch. */
+    ReplicaCopy.DayOffer offer(long through) {
+        return days.isInStep() && !days.hasDamage()
+                ? new ReplicaCopy.DayOffer(days.lend(through), days.neededThrough(), true)
+                : offer();
+    }
+
+    private ReplicaCopy.DayOffer offer() {
         return new ReplicaCopy.DayOffer(
                 days.present().orElse(null), days.neededThrough(), days.isInStep() && !days.hasDamage());
     }
@@ -94,7 +101,7 @@ final class DayScrub {
             intact.clear();
             List<ReplicaCopy.DayOffer> offers = new ArrayList<>(List.of(offer()));
             for (String node : others.allOthers()) {
-                Optional<ReplicaCopy.DayOffer> offer = others.dayOffer(node);
+                Optional<ReplicaCopy.DayOffer> offer = others.dayOffer(node, days.neededThrough());
                 offer.ifPresent(offers::add);
                 offer.ifPresent(_ -> nodes.add(node));
                 haveAllAnswered &= offer.isPresent();

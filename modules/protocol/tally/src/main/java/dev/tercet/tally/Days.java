@@ -60,6 +60,11 @@ final class Days {
     private final List<Version> versions = new ArrayList<>();
 
     private Optional<DayList> stored = Optional.empty();
+
+    /** The list that another replica is fetching. Its files stay for as long as it keeps asking for them. */
+    private Optional<DayList> lent = Optional.empty();
+
+    private long lentMillis;
     private boolean mayHaveUnusedFiles = true;
     private long sweptThrough;
     private long unreadableThrough;
@@ -202,6 +207,40 @@ final class Days {
         }));
     }
 
+    /**
+     * A list for another replica, which reaches the given epoch if the log here does. A copied log may begin later than any
+     * list ends, so this may fold ahead, without changing the present list. The days must be whole.
+     */
+    DayList lend(long through) {
+        return writer.get(() -> reading(Long.MAX_VALUE, present -> {
+            DayList list = lent.filter(some ->
+                            some.began() == present.began() && some.through() >= Math.max(through, present.through()))
+                    .orElse(present);
+            while (list.through() < through && through <= store.applied()) {
+                list = folded(list, through);
+            }
+            mayHaveUnusedFiles |= lent.isPresent();
+            lent = Optional.of(list);
+            lentMillis = scheduler.monotonicMillis();
+            return list;
+        }));
+    }
+
+    /** Like {@link #intact}, for another replica. If a file of the lent list is damaged, the next is made afresh. */
+    Optional<byte[]> lend(DayFile file) {
+        Optional<byte[]> rows = intact(file);
+        if (lent.filter(list -> list.files().contains(file)).isPresent()) {
+            lentMillis = scheduler.monotonicMillis();
+            if (rows.isEmpty()) {
+                writer.run(() -> {
+                    lent = Optional.empty();
+                    mayHaveUnusedFiles = true;
+                });
+            }
+        }
+        return rows;
+    }
+
     /** Writes the list again if its file is damaged, and returns whether it was. */
     boolean mendList() {
         return writer.get(() -> {
@@ -233,18 +272,22 @@ final class Days {
         writer.run(() -> {
             long due = due(watermark);
             while (isInStep() && !hasDamage && present().orElseThrow().through() < due) {
-                reading(Long.MAX_VALUE, list -> fold(list, due));
+                reading(Long.MAX_VALUE, list -> advance(list, folded(list, due)));
                 dropVersions(oldestExported);
             }
             dropVersions(oldestExported);
+            if (lent.isPresent() && scheduler.monotonicMillis() - lentMillis > store.tuning().lingerMillis) {
+                lent = Optional.empty();
+                mayHaveUnusedFiles = true;
+            }
             if (isInStep() && !hasDamage) {
                 sweep();
             }
         });
     }
 
-    /** After an outage one fold would be too large for the heap, so it may stop short of what is due. */
-    private DayList fold(DayList list, long due) {
+    /** Writes the files of a later list. After an outage that would be too much for the heap, so it may stop short. */
+    private DayList folded(DayList list, long due) {
         Span span = store.log().span();
         List<Stored> entries = span.between(list.through(), due);
         long through =
@@ -264,8 +307,13 @@ final class Days {
                                 Closings.of(store, span, index, list.through(), through, memory)))));
             }
         }
-        DayList next = new DayList(list.began(), through, files);
-        if (entries.isEmpty() && stored.map(DayList::files).orElse(List.of()).equals(files)) {
+        return new DayList(list.began(), through, files);
+    }
+
+    private DayList advance(DayList list, DayList next) {
+        boolean wasQuiet =
+                store.log().span().between(list.through(), next.through()).isEmpty();
+        if (wasQuiet && stored.map(DayList::files).orElse(List.of()).equals(next.files())) {
             // The stored list still fits the log, so a quiet tally writes nothing.
             versions.add(new Version(next));
         } else {
@@ -326,9 +374,11 @@ final class Days {
     }
 
     private void sweep() {
-        long through = heldAfter();
+        long through = Math.min(heldAfter(), lent.map(DayList::through).orElse(Long.MAX_VALUE));
         if (mayHaveUnusedFiles) {
-            Set<String> used = Stream.concat(stored.stream(), versions.stream().map(version -> version.list))
+            Set<String> used = Stream.concat(
+                            Stream.concat(stored.stream(), lent.stream()),
+                            versions.stream().map(version -> version.list))
                     .flatMap(list -> list.files().stream())
                     .map(DayFile::name)
                     .collect(Collectors.toSet());

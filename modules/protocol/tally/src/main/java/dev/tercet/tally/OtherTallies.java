@@ -204,8 +204,10 @@ final class OtherTallies {
                 .toList();
     }
 
-    Optional<ReplicaCopy.DayOffer> dayOffer(String node) {
-        return peers.isAlive(node) ? call(node, ReplicaCopy.DAY_OFFER, part) : Optional.empty();
+    Optional<ReplicaCopy.DayOffer> dayOffer(String node, long through) {
+        return peers.isAlive(node)
+                ? call(node, ReplicaCopy.DAY_OFFER, new ReplicaCopy.AskDays(part, through))
+                : Optional.empty();
     }
 
     /** No bytes if the node lacks the file, and nothing if it has not said. */

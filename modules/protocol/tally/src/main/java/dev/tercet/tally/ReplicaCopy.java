@@ -52,6 +52,9 @@ final class ReplicaCopy {
     /** {@link Interval}s as they are stored, with their checksums. */
     record History(byte[] bytes) {}
 
+    /** @param through the caller needs a list that reaches this epoch */
+    record AskDays(Part part, long through) {}
+
     /**
      * @param list the sender's, whether or not it has all its files
      * @param neededThrough see {@link Days#neededThrough}
@@ -61,7 +64,7 @@ final class ReplicaCopy {
     /** The file comes in pieces, as a section does. It has none if the sender lacks it. */
     record AskDayFile(Part part, DayFile file, long bytesPerMilli) {}
 
-    static final Rpc<Part, DayOffer> DAY_OFFER = new Rpc<>("tally.day-offer", Part.class, DayOffer.class);
+    static final Rpc<AskDays, DayOffer> DAY_OFFER = new Rpc<>("tally.day-offer", AskDays.class, DayOffer.class);
     static final Rpc<AskDayFile, Piece> DAY_FILE = new Rpc<>("tally.day-file", AskDayFile.class, Piece.class);
     static final Rpc<AskEntries, Tail> ENTRIES = new Rpc<>("tally.entries", AskEntries.class, Tail.class);
     static final Rpc<AskToFollow, Tail> FOLLOW = new Rpc<>("tally.follow", AskToFollow.class, Tail.class);

@@ -170,14 +170,14 @@ final class Session {
         });
     }
 
-    ReplicaCopy.DayOffer dayOffer() {
-        return serve(scope, dayScrub::offer);
+    ReplicaCopy.DayOffer dayOffer(long through) {
+        return serve(scope, () -> dayScrub.offer(through));
     }
 
     /** No bytes unless it is here and intact. */
     byte[] dayFile(DayFile file) {
         return serve(scope, () -> {
-            Optional<byte[]> rows = days.intact(file);
+            Optional<byte[]> rows = days.lend(file);
             if (rows.isEmpty()
                     && !days.hasDamage()
                     && days.isInStep()

@@ -44,7 +44,7 @@ public final class Tallies {
         network.serve(TallyCalls.CHANGES, ask -> session(ask.scan().part()).changes(ask));
         network.serve(TallyCalls.RANKS, ask -> session(ask.part()).ranks(ask));
         network.serve(TallyCalls.DAYS, ask -> session(ask.part()).days(ask));
-        network.serve(ReplicaCopy.DAY_OFFER, part -> session(part).dayOffer());
+        network.serve(ReplicaCopy.DAY_OFFER, ask -> session(ask.part()).dayOffer(ask.through()));
         network.serveStream(
                 ReplicaCopy.DAY_FILE, (ask, out) -> donor(ask.part()).sendDayFile(ask, out));
         network.serveStream(ReplicaCopy.ENTRIES, (ask, out) -> donor(ask.part()).sendEntries(ask, out));

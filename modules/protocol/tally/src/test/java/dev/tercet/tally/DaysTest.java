@@ -87,6 +87,31 @@ class DaysTest {
         }
     }
 
+    @Test
+    void aListThatIsLentReachesTheAskersLogAndOutlastsTheNextFolds() {
+        try (Run run = new Run(1, 0)) {
+            run.boot();
+            run.step(DAY, List.of(), Credits.of(1, 1, new long[] {11}, new long[] {1}, new int[] {1}));
+            long epoch = run.store.applied();
+            DayList lent = run.machine.call(() -> run.days.lend(epoch));
+            assertThat(lent.through()).isEqualTo(epoch);
+            assertThat(run.days.present().orElseThrow().through()).isLessThan(epoch);
+
+            run.step(1, List.of(), Credits.of(1, 1, new long[] {11}, new long[] {2}, new int[] {1}));
+            run.idle(IDENTITY.lingerEpochs());
+            assertThat(run.machine.call(() -> DayFile.reader(
+                                    run.days.lend(lent.files().getFirst()).orElseThrow())
+                            .triangles()))
+                    .isOne();
+            assertThat(run.days.purgedThrough()).isLessThanOrEqualTo(epoch);
+
+            run.world.runFor(2 * run.store.tuning().lingerMillis);
+            run.idle(1);
+            assertThat(run.machine.call(() -> run.days.intact(lent.files().getFirst())))
+                    .isEmpty();
+        }
+    }
+
     /** Two million numbers in a range of a thousand million, of which all close some triangles. */
     @Test
     void aDayTakesLessThanThreeBytesASubscriber() {
