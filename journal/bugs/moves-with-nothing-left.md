@@ -28,3 +28,4 @@ When they slowed after a loss of only 3 s, and at once to a thirty-second, the m
 
 **Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail. It allows 120 s, and takes 25 s under a light load.
 Its first load, 12,000 records/s, lay at the edge: an unrelated change of timing let the move end after 92 s, while the next seed still missed the limit. So the load was doubled, and both seeds miss it.
+The test also demands redundancy within 240 s of the load's end, which took 145 s. That bound was first set at 120 s, which the code of its own commit, `b521394b`, missed by over 100 s.

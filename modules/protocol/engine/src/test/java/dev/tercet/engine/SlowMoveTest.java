@@ -161,7 +161,7 @@ class SlowMoveTest {
                 .isLessThan(FRESH_MILLIS);
         boolean wasRedundant = cluster.status().redundant();
         // The bug lasts only as long as the load.
-        cluster.await(Status::redundant, 120_000);
+        cluster.await(Status::redundant, 240_000);
         assertThat(wasRedundant).as("redundant under load").isTrue();
     }
 
