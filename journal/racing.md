@@ -38,6 +38,7 @@ These are single runs of `TMPDIR=/dev/shm bin/suite stragglers --capacity 4.5M -
 | `5308ae04` | Store, and wake for a slow leader | 1.63; 4.91 | 0 | 23.4 |
 | The same with `-Dwarm=true` | Warm | Void | | |
 | `e37a00e0` | Warm, but resting when the trouble began | 1.04; 4.02 | 0 | 24.5 |
+| `cad49825` | Warm | 1.26; **3.27** | 0 | 24.8 |
 
 **Racing all the time lost here.** In the first version the delay had fallen to 1.2 s when the races began, and then rose to 5.7 s before any host was troubled. They ended, came back after their rest, and did the same again.
 The 24 nodes already keep 23 of the 32 cores busy, and their caches are too small for two leaders. We first blamed the caches. But a node that later led two parts took only 1.2 times as long for each, so it was probably the processors. We did not separate the two.
@@ -47,8 +48,12 @@ The rule for starting is therefore a prediction from the median leader's own wor
 
 **Warm twins cost no delay.** The void run had 0.9 s in its calm half minute too. Then its host took 5.3 cores on average, and the cluster fell to a quarter of its load. So nothing here helps when the whole machine is short.
 
-**But they made a cold start worse.** The first seconds of load had delays of 7.7 s without them, 12 s in the void run, and 14.5 s at `e37a00e0`, with 3,160 refusals. Cold lanes and gateways hold the load up, so the team seemed to have time to spare.
-By our reading of the counters, the overload that followed sent the twins to rest for a minute, and 21 replicas then woke in the midst of the trouble. Hence the wait of 30 s after a late T. That run also named one healthy node as slow.
+**But they must wait for a cold start to end.** Cold lanes and gateways hold a sudden load up, so the team seems to have time to spare. At `e37a00e0` twins joined 17 times in the first 15 s.
+By our reading of the counters, the overload that followed sent them to rest for a minute, and 21 replicas then woke in the midst of the trouble. Hence the wait of 30 s after a late T. That run also named one healthy node as slow.
+We also blamed the twins for that start's delay of 14.5 s, against 7.7 s at `5308ae04`. **That was wrong, or not all:** `cad49825` had 13.5 s and 1,243 refusals with no race and no waking. The cause is not known.
+
+**The goal of 2 s is still missed.** At `cad49825` calm seconds had 0.9 s, and the twins' waking raised that to 2.4 s once. The slow node's onset reached 4.9 s, and was over after 6 s.
+After the death the delay stayed between 2.6 and 4.6 s for 15 s, while 13 more replicas woke. We do not know why they did, nor how much of the onset is the slow node's lane and tallies. A run with the milestones' log would tell.
 
 **At the peak the default does not race.** `settled` on two nodes a site had no race and no waking at `5308ae04`, so there it costs only the kept messages. That was not repeated with the shorter spells.
 
@@ -82,6 +87,6 @@ Letters still grow with the square of the machines: at 1,000 each would get abou
 - Twins at a site of two or three nodes wake only for a slow leader, so its onset still costs a few seconds there.
 - No node knows how busy its processors are. Many nodes on one machine can each look idle enough to race, and then overload it for 5 s before they stop.
 - A pair whose two machines both crawl still holds its team up. Nothing moves a replica for that.
-- The thresholds were chosen from four runs. What warm twins cost at the peak was not measured, and neither was a race on real disks.
+- The thresholds were chosen from five runs. What warm twins cost at the peak was not measured, and neither was a race on real disks.
 - Until format 11 is finalized nobody races, and so a slow node keeps its graphs.
 - A dispute between twins' messages may leave all logs equal, since the wrong copy may have been used everywhere. It can then be ended, and only [the instructions](../docs/emergencies.md#tallies-disagree) say to restore.
