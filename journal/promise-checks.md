@@ -59,7 +59,7 @@ The check now judges four more things. Each has a corruption in its self-test, w
 The second rule was wrong at first, and called one reply of seed 8102 a breach. The reason said 49 hours, and the dates lay 51 hours apart, but the older one was shown only to the day. The calls were 48 hours and 20 minutes apart. The rule now allows for that rounding, and the same record was judged again.
 
 The first rule, and the older one for an alert's dates, called 175 edges of seed 8106 a breach. Those had expired, and the earlier calls then brought them back. The alert showed the date of the returned edge, which is its true `first_seen` at that T, beside the stamp of its first arrival. The judge had stopped at an edge's departure.
-It now accepts any date that an edge has had if that edge has left, and all 175 were such dates. It still fails the record of `3cb1708c`. Nobody but their author has checked these two changes, and the self-test was not run again after them.
+It now accepts any date that an edge has had if that edge has left, and all 175 were such dates. It still fails the record of `3cb1708c`. The self-test was run again [later](#the-checks-of-racing-twins-and-sketches), and still catches its wrong dates.
 
 These were tried by hand, on three real nodes unless the row says otherwise.
 
@@ -76,7 +76,50 @@ These were tried by hand, on three real nodes unless the row says otherwise.
 | Five sites with nodes of `3cb1708c` and `e3c6113f`, with cut links and each old voter killed in turn | No running node went 2 s without an answer |
 | Five sites that are linked only in a chain | Every site kept answering, but T stood still for the 35 s that it lasted |
 
-`end-dispute` and a sudden load were not tried by this check.
+A sudden load was not tried by this check.
+
+### The checks of racing twins and sketches
+
+Each run had four cores, no optimizing compiler, and 2,000 to 3,000 records/s. **No batch was lost, no answer was wrong, and T never went back.**
+At this load a default build seldom races and sends no sketches. So the *small* builds race from two nodes a site, let shadows stand by from 100 records/s, and write letters from 4 entries. From `672e1b02` they also slice rows from 200 contacts. The nodes' counters show what was in force.
+
+| Commit | Build, sites × nodes | Faults | Seed | Answers recounted | Broken |
+|---|---|---|--:|--:|---|
+| `4f6c0b59` | Default, 5 × 2 | None | 9301 | 10,619 | None |
+| `172bdee0` | Default, 3 × 3 | Slow, paused and killed twins | 9302 | 12,231 | None |
+| `4079d7f6` | Default, 3 × 3 | All clocks leap 17 hours under retention; twins | 9303 | 15,687 | 29, 41, 42 and 270, on cores that builds shared; 40 by the scene |
+| `4f25cfa1` | Small, 3 × 3 | Retention; twins | 9304 | 12,656 | 29: T was 23.8 s old, on saturated cores |
+| `fbc9c5b9` | Small, 3 × 2 | Retention; twins, with 36 races and 5,783 letters compared | 9305 | 10,562 | None |
+| `dc006650` | Small, 3 × 3 | Retention; takeovers of lanes; twins | 9306 | 22,957 | 29 (29.8 s) and 41 (16.3 s), on saturated cores |
+| `672e1b02` | Small, 3 × 2 | A leap of the clocks; twins; backups | 9307 | 18,767 | 47 by the scene: `backup` refused its own skewed clock |
+| `30c602bf` | Default, 5 × 2 | Partial partitions, slow nodes and deaths | 9308 | 29,570 | 270: an open alert followed a lowered date only after 100 s |
+| `da995e83` | Small, 3 × 2 | Four windows of retention, erased hubs, waking replicas, backups and a restore | 9309 | 24,926 | 29, 32 and 41, first while two of the three voters were dead |
+| `dd1a5d62` | Default, 5 × 2 | The faults of seed 9308 again, after the fix | 9308 | 30,617 | 42, by one batch: 5.8 s at a node that ran for 13% of the time |
+| `dd1a5d62` | Default, 5 × 2 | None | 9310 | 10,763 | None |
+| `a842d631` | Default, 3 × 2 | Empty and old disks; twins, with 24 races | 9311 | 14,579 | None |
+
+The breach of 270 was real. Open alerts were checked only within a scan for rings, and the scans were 150 s behind. `5a3a409c` is the fix.
+The breaches on saturated cores were not repeated on free ones, so starvation is only their likely cause. No run had a graph beyond memory, and **sketches were not checked under the default limits**.
+
+The recount now follows the staggered timetable of retention. It also judges a subscriber's days, groups, neighbours, surges over days, and that a case is kept once. Its self-test catches all 34 corruptions, of which two had to be brought up to date. None of them loses a case.
+
+The judge called one ring of seed 9309 wrong, which had `closed` 13 where it counted 10. An edge with three triangles had expired, and a record of the same epoch had brought it back, so 13 is right. The judge had taken expiry to begin one window after the last change of retention.
+It now demands the exact figure until edges can expire. After that, where it used to skip rings, it demands their rules, and bounds `closed` from both sides. The same record was judged again. A second person has read that change, but for its upper bound.
+
+| Trial on real processes | Result |
+|---|---|
+| `end-dispute`, with a forged graph on one node | It was refused, also after a restart of all nodes, and ended the dispute once that node was emptied. While the wrong node was paused it was accepted, as the manual says, and the dispute returned. All 212 answers were right. Forged tallies were not tried |
+| A backup of `3cb1708c`, restored under retention | No edge left early, and none over 9.5 s late. Saved batches got 410, and unsaved ones 404 |
+| Backups of formats 5 and 9, and a restore of such a restore | 410 wherever the cluster could not know |
+| 74 erasures during backups and a node's death, two restores in a row, and a replay from Kafka | No number came back |
+| Surges over four days, with an emptied node, an erasure and a restore into other parts | All 144 answers were exact |
+| `bin/upgrade-under-load` from `3cb1708c` to `2b25e053`, at 6,000 records/s | 8,967 counts were right, and nothing was refused |
+| The same to `94469532` | 8,222 counts were right, and nothing was refused |
+| 12 of the scripts for older bugs | All kept their promise, six of them once they ran `tercet found`. Over a hundred were not run, for lack of cores |
+
+Tests were tightened too. `ScrubTest` demands that every damaged file is found, and `WideDamage` works out by itself what two sites hold. Nine more known bugs' tests assert today's bound, though that of `SlowMoveTest` was first set too low. Those of `ClockFaultTest`, `LostLaneEndTest`, `DeadlineTest`, `ReceiptsTest`, `SpillRoomTest` and `ReplicatedLogTest` have none, nor has one each in `UnweighedBatchesTest` and `NarrowUplinkTest`.
+Of the tests that the redesigns changed, one is looser: the heap's account no longer bounds the sum of `Outbox` and `Referee`. And `ErrorChecks` allows a conflict throughout a run with an upgrade.
+`LateRetirementTest` now needs machines twice as slow to show its bug, and no test keeps the old scene. Two tests of the sweep's use of half pages went with that use.
 
 ### Tests that had become weaker
 
@@ -164,7 +207,7 @@ A model then judges every `first_seen`, every `closed_at` and the rounds of the 
 | 20 | The same | kept |
 | 21 | Recounted | kept |
 | 22 | Each event's `since` is the last id; watchers move every 5 to 20 s | kept |
-| 23 | Recounted, unless a member was erased or retention is on | kept |
+| 23 | Recounted, unless a member was erased. Once edges can expire, `closed` is only bounded | kept |
 | 24 | Digests of subscribers (over HTTP, during faults) and of both tables (by the command, at the end) | kept |
 | 25 | Cannot be in a run of minutes | not checked |
 | | **The watermark** | |

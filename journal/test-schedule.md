@@ -65,6 +65,11 @@ The 39 seeds left the same traces under every set of options.
   Neither that, nor compact object headers, nor less inlining showed in the time: 19 warm seeds took 243 s in three rounds as they were, 239 s with the headers, and 247 s with the wheel too.
 - **Equal weights for all idle jobs.** The engine's tests got half a core for the first twelve minutes, and ended last but one. The modules now get the larger share, and in the quick tests the seeds do.
 
+## A cold build
+
+With an empty Maven cache, the whole build ran on one thread, since downloads are not safe side by side. `bin/test` now downloads first, in a pass that compiles little, and `.ci/run` lints beside the build. We expect about three minutes from that, and have not measured it.
+A second profile of the simulation was flat again. Its largest item was the choice of peers, at 7.6%, which is now cached.
+
 ## What is left to try
 
 An archive of the nodes' classes (`-XX:SharedArchiveFile`) cut one scenario from 550 to 507 processor seconds. That would be about a minute in all, but the archive must be trained and written in every run before the first cluster starts.
