@@ -97,6 +97,7 @@ At this load a default build seldom races and sends no sketches. So the *small* 
 | `dd1a5d62` | Default, 5 × 2 | The faults of seed 9308 again, after the fix | 9308 | 30,617 | 42, by one batch: 5.8 s at a node that ran for 13% of the time |
 | `dd1a5d62` | Default, 5 × 2 | None | 9310 | 10,763 | None |
 | `a842d631` | Default, 3 × 2 | Empty and old disks; twins, with 24 races | 9311 | 14,579 | None |
+| `a842d631` | Small, 3 × 2 | Four windows of retention; twins, with 37 races and 4,658 traced epochs. Two traces failed, for reasons that were not looked into | 9312 | 23,774 | None |
 
 The breach of 270 was real. Open alerts were checked only within a scan for rings, and the scans were 150 s behind. `5a3a409c` is the fix.
 The breaches on saturated cores were not repeated on free ones, so starvation is only their likely cause. No run had a graph beyond memory, and **sketches were not checked under the default limits**.
