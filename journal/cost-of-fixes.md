@@ -140,7 +140,7 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 
 ## What users must do
 
-- [Stop every node to upgrade](../docs/upgrades.md#upgrade-from-format-8-or-older). The [changelog](../CHANGELOG.md) lists the smaller changes.
+- [Stop every node to upgrade](../docs/details/upgrades.md#upgrade-from-format-8-or-older). The [changelog](../CHANGELOG.md) lists the smaller changes.
 - Send [no request behind a named batch](bugs/pipelined-batch-saved-after-its-denial.md) on the same connection until its reply has come.
 - Let `/livez` through [any proxy in front of the nodes](bugs/any-200-was-an-acknowledgement.md).
 - Give `--international`, or `international=True` in Python, for [international numbers without a `+`](bugs/national-number-saved-as-another.md).

@@ -3,6 +3,90 @@
 This page keeps the runs from `95b56b5` on, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
 "Now" and "target" are those of each run's time. The workload `aged` and the class `Preload` have since given way to [`settled`](settled.md), so those commands need a checkout of `7af7dd32`.
 
+## The builds of formats 9 and 10
+
+These tables compare builds on the way to `3cb1708c`, here called the last release, with `7af7dd32`, the release of format 8. The method is that of [the performance page](../docs/performance.md#on-one-machine).
+
+**Peaks in memory**, in M records/s. More was offered than was let in, so batches waited or were refused.
+
+| Run | `7af7dd32` | The last release | Its commit | Ratio | Goal | µs a record, before and now | Copies between sites; broadcasting is 4 |
+|---|--:|--:|---|--:|---|--:|--:|
+| `young` | 2.31, 2.76, 2.34 | 3.66, 3.43, 3.77 | `8de9ebd5` | 1.56 | 2, missed | 11.7 and 7.1 | 2.3 and 2.1 |
+| `warm --load-options="--offer 30M"` | 6.69, 10.09, 9.26 | 14.17, 15.24, 14.32 | `aa1a677f` | 1.55 | 2, missed | 2.7 and 1.6 | 1.5 and 1.7 |
+| `warm --seconds 45 --load-options="--offer 40M"`, with its 300M records changed to 900M in `bin/suite` | 8.43, 10.32, 10.68 | 14.26, 13.92, 15.75 | `bb1b59ae` | 1.38 | 2, missed | 2.4 and 1.5 | 1.5 and 1.7 |
+| `kronecker` | 0.40, 0.38, 0.39 | 0.60, 0.48, 0.55 | `8de9ebd5` | 1.41 | 1.5, missed | 70 and 47 | 6.3 and 5.1 |
+| `hubs` | 1.32 | 2.04 | `77b9bf38` | 1.55 | 1.5, met once | 19.9 and 12.8 | 3.2 and 2.7 |
+| `storm` | 1.09 | 1.25 | `77b9bf38` | 1.15 | 1.5, missed | 25.4 and 19.6 | 3.8 and 3.3 |
+| `one-region` | 1.09 | 1.49 | `77b9bf38` | 1.37 | 1.5, missed | 18.6 and 12.3 | 5.0 and 3.9 |
+| `uneven` | 2.20 | 2.92 | `77b9bf38` | 1.33 | 1.5, missed | 10.7 and 7.1 | 3.4 and 2.4 |
+
+The host was busier during the baseline's `hubs`, `storm` and first run of each `warm`, and during the last release's second `young` and `kronecker`. On `warm` the last release refused little or nothing, so the driver may have been a limit. On `kronecker`, `80fd9a5` is faster than both, at 0.82 to 0.94M/s.
+T was at most 8.6 s old, except on `kronecker`, with 16 to 19 s. `8de9ebd5` and `aa1a677f` are from before `810e6227` halved what an idle cluster lets in at once. In 30 s of `kronecker`, [that change](#a-smaller-first-allowance) keeps T within 10.5 s, and lets in 5% less.
+
+**At 2M records/s, and idle.** Nothing was refused. The host was busier during each build's first `paced`.
+
+| Run | Figure | `7af7dd32` | The last release | Its commit | Goal |
+|---|---|--:|--:|---|---|
+| `paced` | Busy cores | 23.3, 20.5, 20.3 | 14.9, 13.8, 13.8 | `b87bfda4` | 8, missed |
+| | p99 from record to answer, in seconds | 5.72, 1.31, 1.21 | 1.57, 1.08, 1.09 | | 1.3, met in two of three |
+| | Bytes a record between sites | 11.8, 9.2, 9.1 | 9.3, 9.2, 9.2 | | 11, met |
+| | Bytes of memory for an edge | 222, 222, 223 | 118, 119, 118 | | Half, just missed |
+| | Bytes of disk for an edge | 198, 208, 208 | 208, 207, 207 | | |
+| `steady --seconds 120` | Busy cores | 12.1 | 8.0 | `77b9bf38` | |
+| | p99 in seconds | 1.43 | 1.41 | | |
+| | Bytes a record between sites, **which rose** | 8.7 | 13.1 | | |
+| `idle` | Busy cores | 2.23 | 1.35 | `b87bfda4` | 1, missed |
+
+The long `carrier`, the peak of `steady`, the overloads and `slow-machine` have no figures for the last release on this machine.
+
+**A graph beyond memory.** `settled` has 224 million edges, with retention and departures, and memory for a quarter of its files. The command is `TMPDIR=/dev/shm bin/suite settled --seconds 120`.
+The files lie in memory, because ten nodes on one virtual disk took only 0.06M records/s. So this measures processors, and not disks.
+
+At a fixed `--rate`, `bb1b59ae` held **2.5M records/s with no refusal**, and a p99 of 1.6 s. The baseline held 0.9M/s, with a p99 of 2.8 s, and had [refused batches at 1.1M/s](settled-speed.md#with-no-refusals). That is 2.8 times, in one run each, and meets the goal of 2.5.
+
+The table has peaks after the first minute, with refusals. The median is **2.7 times the baseline's best run**, and the goal is 2.5. The baseline's other two runs had a change of pace, and the first a busy host too.
+
+| Figure | `7af7dd32`, with `--capacity 1100k` | `ae9d1cd4`, with `--capacity 3M` |
+|---|--:|--:|
+| M records/s | 0.78, 1.21, 0.79 | 2.83, 3.23, 3.54 |
+| µs a record | 30.2, 20.3, 29.8 | 9.4, 8.3, 7.7 |
+| Copies of a record between sites | 5.97, 5.98, 5.91 | 3.35, 3.31, 3.19 |
+| Bytes a record rewritten | 516, 341, 516 | 98, 91, 88 |
+| Deltas, MB | 1,063, 1,065, 1,066 | 632, 635, 636 |
+| Bytes of memory for an edge | 10.8, 10.6, 10.7 | 11.1, 11.0, 11.0 |
+| Bytes of shard files for an edge | 50.8, 50.5, 50.8 | 55.9, 56.4, 56.3 |
+| Bytes of disk for an edge | 96, 103, 94 | 153, 155, 159 |
+
+**More machines.** This is `carrier` at `77b9bf38`, from an empty graph, on machines of 8 cores with default settings. These are peaks, so more was offered than was let in. The watched subscribers' counts were right, and the whole graph's were not checked.
+
+| Machines | Seconds | M records/s | Oldest T, s | Busy cores |
+|---|--:|--:|--:|--:|
+| 10, with 100 million subscribers | 300 | 6.1 | 5.8 | 45 |
+| 40, with 400 million | 300 | 16.7 | 9.6 | 112 |
+| 40 that grew from 10, with 400 million | 225 | 13.0 | 7.3 | 105 |
+
+Four times the machines take 2.7 times the rate, which misses the goals of 3.2 times and 25M/s. The forty took 25M/s in their best 30 s, and 7.6M/s for 50 s while all their files were first rewritten.
+Growing took 16 s on that young graph, at 3M/s, with no refusals and a p99 of 2.9 s. The grown cluster keeps its four parts, and reached 78% of the other's rate, against a goal of 80%.
+
+[Against a Flink job](flink-peer.md), the counting core of `26aed1b0` has 1.6 to 2.6 times the rate on `carrier`, 0.8 to 0.9 on `warm`, and 0.6 to 0.75 on `kronecker`.
+
+**What users call.** `bin/time-calls` makes up call records, times each call against ten local nodes on the 32-core machine, and checks the counts. A command's time includes its start, and an ingest's lasts until its records are counted. These are seconds, in **one run each**, with `--records 800000` and cold nodes.
+
+| Call | Small input | `7af7dd32` | `463406fb` | Large input | `7af7dd32` | `463406fb` |
+|---|--:|--:|--:|--:|--:|--:|
+| `count FILE` | 1,000 records | 1.4 | 0.9 | 800,000 | 1.3 | 1.7 |
+| `ingest` of CSV | 1,000 | 2.4 | 2.4 | 800,000 | 4.5 | 4.5 |
+| `ingest` of Parquet | 1,000 | 2.9 | 2.8 | 800,000 | 4.3 | 4.6 |
+| Python's `ingest` | 1,000 | 1.1 | 1.0 | 800,000 | 3.1 | 2.1 |
+| `kafka` | 1,000 in 1,000 partitions | 34.7 | 4.9 | 800,000 in 12 | 4.4 | 4.6 |
+| `subscriber` | 1 number | 1.3 | 1.4 | 1 hub | 1.4 | 1.3 |
+| Python's `subscribers` | 125 | 0.2 | 0.2 | 99,963 | 12.2 | 2.1 |
+| `triangles` | 61 | 1.5 | 1.7 | 13,034 | 4.0 | 3.8 |
+| `export subscribers` to CSV | 572 rows | 2.4 | 2.0 | 400,644 | 3.4 | 1.9 |
+| The same to Parquet | 572 | 2.7 | 2.2 | 400,644 | 3.9 | 2.6 |
+| Python's `export` | 572 | 0.8 | 0.8 | 400,644 | 1.8 | 1.7 |
+| `export edges` | 3,084 | 2.5 | 2.6 | 2.5M | 7.4 | 7.8 |
+
 ## A smaller first allowance
 
 The builds took turns at `bin/suite --depth sample kronecker --seconds 30` on 32 cores. The second is a trial of the change that became `810e6227`. Every sampled answer was right.
