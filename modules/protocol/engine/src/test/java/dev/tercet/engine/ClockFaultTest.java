@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
@@ -133,7 +134,16 @@ class ClockFaultTest {
 
             setClocks(cluster.world.machines(), 0);
             cluster.world.runFor(20_000);
-            assertStampsTrueTime(cluster, "a-1");
+            Throwable refusal = catchThrowable(() -> assertStampsTrueTime(cluster, "a-1"));
+
+            // The bug ends once true time has passed the seals.
+            cluster.world.machines().forEach(Machine::kill);
+            cluster.world.runFor(YEAR_MILLIS / 365);
+            cluster.startAll().awaitWhole();
+            assertThat(catchThrowable(() -> assertStampsTrueTime(cluster, "a-1")) == null)
+                    .as("a batch is taken a day later")
+                    .isTrue();
+            assertThat(refusal).isNull();
         }
     }
 

@@ -70,7 +70,7 @@ class HandoverTest {
         cluster.grow(40);
 
         assertThat(world.nowMillis() - cluster.status().watermark())
-                .as("the age of T, which the bug leaves fresh")
+                .as("the age of T")
                 .isLessThan(15_000);
         assertThat(cluster.node("b-1").work()).as("the work of its team mate").isGreaterThan(work);
     }

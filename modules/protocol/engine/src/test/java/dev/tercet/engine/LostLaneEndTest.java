@@ -1,7 +1,9 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
@@ -81,8 +83,14 @@ class LostLaneEndTest {
     void aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp() {
         loseTheEndWhileSiteBIsDown(() -> cluster.grow(2));
 
-        acceptEveryLoss();
+        Throwable refusal = catchThrowable(this::acceptEveryLoss);
 
+        // Nothing ends the bug, but the frozen T is still answered.
+        assertThat(cluster.call("b-1", engine -> engine.answers().count(Moment.LATEST))
+                        .edges())
+                .as("the edges at the frozen T")
+                .isPositive();
+        assertThat(refusal).isNull();
         cluster.awaitWhole();
     }
 

@@ -119,14 +119,16 @@ class DeadlineTest {
             assertThat(refusal.code).isEqualTo(ErrorCode.NOT_READY);
             assertThat(refusal.detail).contains("waits for " + absent.name());
             assertThat(refusal.tookMillis).isLessThan(100);
-            assertThat(send(cluster, other, Cluster.batch(null, 4, 10)).stamp)
-                    .as("a batch without a producer goes to the other lane")
-                    .isNotNull();
+            Reply unnamed = send(cluster, other, Cluster.batch(null, 4, 10));
 
+            // The bug ends once the machine is back, also with an empty disk.
             absent.wipe();
             cluster.boot(absent);
             cluster.awaitFresh();
             assertThat(send(cluster, other, saved).stamp).isEqualTo(stamp);
+            assertThat(unnamed.stamp)
+                    .as("a batch without a producer goes to the other lane")
+                    .isNotNull();
             assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(2L, 4L);
             cluster.world.runFor(2_000);
             assertThat(cluster.nodes.get(other).membership().peers().liveReports())

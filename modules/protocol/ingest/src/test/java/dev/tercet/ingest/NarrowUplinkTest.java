@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.fakes.KnownBug;
@@ -92,7 +93,14 @@ class NarrowUplinkTest {
         for (int seed = 1; seed <= 8; seed++) {
             try (Cluster cluster = wide(seed)) {
                 narrowUnderLoad(cluster, 0.5, 50, 20_000);
-                cluster.awaitFresh();
+                Throwable standstill = catchThrowable(cluster::awaitFresh);
+
+                // The bug ends with the return of the links.
+                cluster.world.heal();
+                assertThat(catchThrowable(cluster::awaitFresh) == null)
+                        .as("T is fresh on wide links")
+                        .isTrue();
+                assertThat(standstill).isNull();
             }
         }
     }

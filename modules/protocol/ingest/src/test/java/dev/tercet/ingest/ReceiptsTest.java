@@ -66,6 +66,9 @@ class ReceiptsTest {
     void aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken() {
         ReceiptTable table = new ReceiptTable(CAPACITY / 10, 1);
         fill(table, "shared", sequence -> BatchId.of("p" + sequence, 0), 1);
+        assertThat(table.hasRoomFor(BatchId.of("modest", 0), BatchId.senderOf("another")))
+                .as("the bug spares other tokens")
+                .isTrue();
         assertThat(table.hasRoomFor(BatchId.of("modest", 0), BatchId.senderOf("shared")))
                 .as("room for the other producer")
                 .isTrue();
@@ -77,6 +80,10 @@ class ReceiptsTest {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
             cluster.save("a-1", new Ingest.Batch("p", 0, Edges.wrap(1, 2), "honest"));
             var _ = Cluster.failureOf(() -> cluster.save("a-1", new Ingest.Batch("p", 1, Edges.wrap(1, 3), "thief")));
+            assertThat(Cluster.failureOf(
+                            () -> cluster.save("a-1", new Ingest.Batch("p", 2, Edges.wrap(1, 5), "honest"))))
+                    .as("the bug spares other sequences")
+                    .isNull();
             assertThat(cluster.save("a-1", new Ingest.Batch("p", 1, Edges.wrap(1, 4), "honest")))
                     .isPositive();
         }

@@ -8,6 +8,8 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -227,12 +229,19 @@ class UnweighedBatchesTest {
     void sitesThatGetOnlySlowBatchesAllGoOnAcknowledging() {
         cluster.millisPerBatch = 12_000;
         Senders senders = new Senders(cluster, 200_000, 1);
-        for (int round = 0; round < 3; round++) {
+        List<Integer> atA = new ArrayList<>();
+        List<Integer> atB = new ArrayList<>();
+        for (int round = 0; round < 4; round++) {
             senders.offer(15, "a-1", 1, "b-1", 1);
-            assertThat(List.of(senders.saved("a-1"), senders.saved("b-1")))
-                    .as("the batches that each site saved in 15 s")
-                    .doesNotContain(0);
+            atA.add(senders.saved("a-1"));
+            atB.add(senders.saved("b-1"));
         }
+        assertThat(List.of(atA, atB))
+                .as("the bug shuts no site out for a minute")
+                .allMatch(saved -> Collections.max(saved) > 0);
+        assertThat(List.of(atA, atB))
+                .as("the batches that each site saved in 15 s")
+                .noneMatch(saved -> saved.contains(0));
     }
 
     /** No subscriber is in two records, so none looks busy, though each has 30,000 contacts. */

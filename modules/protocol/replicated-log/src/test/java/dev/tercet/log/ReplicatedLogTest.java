@@ -2,6 +2,7 @@ package dev.tercet.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
@@ -437,9 +438,18 @@ class ReplicatedLogTest {
             Writers.Writer writer = writers.takeOver("a-2");
             writers.world.machine("a-1").kill();
             writers.world.machine("c-1").kill();
-            assertThat(writers.write(writer, 0, 1_400))
+            Throwable standstill = catchThrowable(() -> assertThat(writers.write(writer, 0, 1_400))
                     .as("virtual milliseconds")
-                    .isLessThan(100);
+                    .isLessThan(100));
+
+            // The bug ends when a quorum is back.
+            writers.boot(writers.world.machine("c-1"));
+            CompletableFuture<LogRecord> next = writer.append(1_400);
+            assertThat(writers.world.runUntil(next::isDone, 15_000))
+                    .as("the log goes on")
+                    .isTrue();
+            assertThat(writers.marks(writer, 0)).isEqualTo(Writers.range(0, 1_401));
+            assertThat(standstill).isNull();
         }
     }
 

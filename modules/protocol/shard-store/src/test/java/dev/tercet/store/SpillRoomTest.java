@@ -182,13 +182,18 @@ class SpillRoomTest {
             return true;
         });
 
+        LongAccumulator mostDeltaBytes = new LongAccumulator(Math::max, 0);
         rig.await("it has arrived, or stopped for room", () -> {
-            assertThat(store.deltaBytes()).as("the deltas on the way forward").isLessThan(MEMORY_BYTES);
+            mostDeltaBytes.accumulate(store.deltaBytes());
             return seeking.isDone();
         });
         machine.freeDisk();
         rig.resume("a-1");
         rig.assertAllExact();
+        assertThat(mostDeltaBytes.get())
+                .as("what the bug costs, which is 1.7 budgets")
+                .isLessThan(MEMORY_BYTES * 5 / 2);
+        assertThat(mostDeltaBytes.get()).as("the deltas on the way forward").isLessThan(MEMORY_BYTES);
     }
 
     /** Leaves room above that much for any one shard, but not for all. */

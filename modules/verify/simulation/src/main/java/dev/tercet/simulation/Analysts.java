@@ -24,6 +24,7 @@ final class Analysts {
     private final Cluster cluster;
     private final Traffic traffic;
     private OptionalLong daysBegan = OptionalLong.empty();
+    private OptionalLong upgradeSeenMillis = OptionalLong.empty();
     private final History history;
     private final Scope scope;
 
@@ -147,13 +148,13 @@ final class Analysts {
     private Question surges(int windowS, int limit) {
         if (daysBegan.isEmpty() && cluster.world.document(ClusterRecord.KEY).bytes().length > 0) {
             daysBegan = cluster.record().daysBegin();
+            if (cluster.record().daysFrom() != null) {
+                upgradeSeenMillis = OptionalLong.of(cluster.now());
+            }
         }
         return daysBegan.isPresent() && cluster.oneIn(3)
                 ? new Question.DaySurges(
-                        cluster.pick(List.of(1, 7, 30)),
-                        limit,
-                        daysBegan.getAsLong(),
-                        cluster.record().daysFrom() != null)
+                        cluster.pick(List.of(1, 7, 30)), limit, daysBegan.getAsLong(), upgradeSeenMillis)
                 : new Question.Surges(windowS, limit);
     }
 

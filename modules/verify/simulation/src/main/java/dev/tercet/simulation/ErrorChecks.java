@@ -8,11 +8,14 @@ import java.util.stream.Stream;
 
 /** Which errors may take the place of an answer. Every question that the analysts ask is valid. */
 final class ErrorChecks {
+    /** In which news of the cluster's record reaches every node of a whole cluster. */
+    private static final long NEWS_MILLIS = 5_000;
+
     private ErrorChecks() {}
 
     static Stream<String> errorsAreTrue(History history) {
         return history.failures.stream()
-                .filter(failure -> !isAllowed(failure, history.keptMillis))
+                .filter(failure -> !isAllowed(failure, history))
                 .map(Failure::toString);
     }
 
@@ -43,13 +46,22 @@ final class ErrorChecks {
                 && history.calms.stream().anyMatch(calm -> calm.covers(node, askedMillis, receivedMillis));
     }
 
-    private static boolean isAllowed(Failure failure, long keptMillis) {
+    private static boolean isAllowed(Failure failure, History history) {
         if (failure.code() == ErrorCode.CONFLICT) {
-            return failure.question() instanceof Question.DaySurges days && days.isUpgraded();
+            return failure.question() instanceof Question.DaySurges days
+                    && days.upgradeSeenMillis().stream().anyMatch(seen -> mayNotKnow(failure, seen, history));
         }
         return failure.code() == ErrorCode.HISTORY_GONE
-                ? mayBeGone(failure, keptMillis)
+                ? mayBeGone(failure, history.keptMillis)
                 : failure.code() == ErrorCode.TOO_COSTLY || failure.code().httpStatus() == 503;
+    }
+
+    /** A node must know of an upgrade once it has been part of a whole cluster for a while since. */
+    private static boolean mayNotKnow(Failure failure, long upgradeMillis, History history) {
+        return history.calms.stream()
+                .noneMatch(calm -> calm.nodes().contains(failure.node())
+                        && Math.max(calm.fromMillis(), upgradeMillis) + NEWS_MILLIS
+                                <= Math.min(calm.untilMillis(), failure.askedMillis()));
     }
 
     /** The count is kept for ever. A window, or a T that is unknown here, may begin before the history does. */

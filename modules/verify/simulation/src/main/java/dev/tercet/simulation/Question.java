@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -312,9 +313,9 @@ sealed interface Question {
 
     /**
      * @param began the stamp from which the cluster first said that it keeps days. No fault may make that later.
-     * @param isUpgraded a node may then not know yet that there are days
+     * @param upgradeSeenMillis when the registry was first seen to have days, if an upgrade brought them
      */
-    record DaySurges(int days, int limit, long began, boolean isUpgraded) implements Question {
+    record DaySurges(int days, int limit, long began, OptionalLong upgradeSeenMillis) implements Question {
         private static final long DAY_MILLIS = 86_400_000;
 
         @Override

@@ -11,6 +11,7 @@ import dev.tercet.model.RetentionPolicy.Pace;
 import dev.tercet.model.Settings;
 import dev.tercet.simulation.History.Span;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,17 @@ class CheckerTest {
         fail(ErrorCode.HISTORY_GONE, new Moment(false, 0, START - history.keptMillis, 0));
         assertThat(Checker.judge(history)).isEmpty();
         fail(ErrorCode.HISTORY_GONE, new Moment(false, 0, START, 0));
+        assertBreaksOnly(Checker.ERRORS_ARE_TRUE);
+    }
+
+    @Test
+    void aNodeOfAWholeClusterDeniesAnUpgradeForLong() {
+        Question question = new Question.DaySurges(1, 5, START, OptionalLong.of(START));
+        history.failures.add(new History.Failure(
+                "a-1", question, Moment.LATEST, START + 6_000, START + 6_100, ErrorCode.CONFLICT, ""));
+        history.calms.add(new History.Calm(START - 9_000, START + 4_000, List.of("a-1")));
+        assertThat(Checker.judge(history)).isEmpty();
+        history.calms.add(new History.Calm(START, START + 5_500, List.of("a-1")));
         assertBreaksOnly(Checker.ERRORS_ARE_TRUE);
     }
 
