@@ -19,7 +19,8 @@ The rule has one exception. The reference topology has 180 million subscribers e
 Mexico's and Brazil's old mobile numbers are rewritten rather than rejected, because each has exactly one form today. Brazil's old form has a landline's length, so lengths alone would have missed it.
 
 **Python** has no libphonenumber, and stays one file that needs only pandas. Debian's `phonenumbers` is several years behind the command's library, so the two would have disagreed anyway. The client has a table of codes, prefixes and lengths, which `PythonNumbersTest` compares with the library.
-We gave both readers 15,568 spellings of the library's example numbers. At first they saved 20 as different subscribers, all of Belarus, and Python kept a stray 0 in countries such as Chile. It now refuses those, and no spelling gives two different numbers. Python still takes about 500 that the command rejects, mostly with the country code twice in a country of many lengths, which only the ranges can show. It refuses four valid service numbers of under nine digits.
+We gave both readers 15,568 spellings of the library's example numbers. At first they saved 20 as different subscribers, all of Belarus, and Python kept a stray 0 in countries such as Chile. It now refuses those, and no spelling gives two different numbers. Python also took about 500 that the command rejects, mostly with the country code twice in a country of many lengths, which only the ranges can show.
+All the ranges that matter are 22 KB of patterns. So both readers now have a rule that needs only 7 KB of them: a number that begins with its code again, and has a right length without it, must be valid as it stands. Python refuses four valid service numbers of under nine digits.
 
 **Floats.** `4792704023.0` was rejected as perhaps rounded, but it is no more in doubt than the same digits without `.0`. The rule is now that every digit must be written. R's `1e+05` breaks it, and is taken only below a billion and with a small e. Our first idea was to take any exponent that is shorter than the plain digits, as R does. But awk's `4.42079e+11` passes that test, and is a rounded telephone number.
 
@@ -49,9 +50,9 @@ We then wrote three graphs in 39 layouts, with integers, names, tuples and names
 | The three questions | 72 | 207 | 33 |
 | Also, two columns of names must share one, and the second may not hold lists | 72 | 239 | 1 |
 
-We had thought that two columns need no check, but `[1, 2]`, a line of JSON, and a name beside a list of names all split into two. What is left is a TGF file whose labels are integers, which is also an edge list with an empty comment in it.
+We had thought that two columns need no check, but `[1, 2]`, a line of JSON, and a name beside a list of names all split into two. The last was a TGF file whose labels are integers, which is also an edge list with an empty comment in it. Hence a fourth question: the rows above the first comment or empty line may not be a list of the vertices that follow.
 
-**`0,1`** is refused unless that edge comes again, since the count of edges depends on it even where the triangles do not. Files with spaces, and those with tabs below a comment, keep the older and weaker rule, because many of SNAP's begin with that edge. We dropped the note about those, and a tester rightly asked for it back. The tester also joined two of pandas' files, whose second header then passed for the edge coming again. So a repeat now counts only if it is `1,0`, or stands right below the first row.
+**`0,1`** is refused unless that edge comes again, since the count of edges depends on it even where the triangles do not. Many of SNAP's files begin with that edge, so at first those with spaces were counted with a note. A note is no fix, and now only two kinds pass: those with comments above, which pandas does not write, and those with spaces whose first 50 ids come in order, as in ego-Facebook. A tester joined two of pandas' files, whose second header then passed for the edge coming again. So a repeat now counts only if it is `1,0`, or stands right below the first row.
 
 ## Quotes and folders
 

@@ -24,7 +24,7 @@ import tercet
 CLUSTER = pathlib.Path(os.environ["TERCET_CLUSTER"])
 MEMBERS = [65_000_000_000 + i for i in range(12)]
 PAIR, OTHER_PAIR = (4791230001, 4791230002), (4791230003, 4791230004)
-NOBODY = "http://127.0.0.1:1"
+NOBODY = "http://127.0.0.1:0"
 PATIENCE_S = 180
 FAR_AHEAD = 9_000_000_000_000
 SAVED = (200, {"stamp": 700})
@@ -227,14 +227,14 @@ class StandInTest(unittest.TestCase):
 
     def test_a_number_is_saved_in_the_commands_spelling(self):
         meant = {4402079460958: 442079460958, 3530871234567: 353871234567, 789123456789: 79123456789, 5215541230041: 525541230041,
-                 551187654321: 5511987654321, 390236618300: 390236618300, 47000000001: 47000000001}
+                 551187654321: 5511987654321, 390236618300: 390236618300, 47000000001: 47000000001, 919123456789: 919123456789, 494921123456: 494921123456}
         for kind in [int, str, float, lambda number: f"{number}.0", lambda number: f"sip:{number}@ims.example"]:
             self.assertEqual(self.saved([kind(number) for number in meant], international=True), list(meant.values()))
         self.assertEqual(self.saved(["+44 (0)20 7946-0958", "<tel:+442079460958>"]), [442079460958] * 2)
 
     def test_what_the_command_rejects_is_refused_unless_the_ids_are_not_telephone_numbers(self):
         causes = {266696687: "placeholder", 47116117: "too short", 22014791234567: "too many", 479123456: "too few",
-                  9994791234567: "country's code", 47091234567: "national prefix"}
+                  9994791234567: "country's code", 47091234567: "national prefix", 91919876543210: "code twice"}
         for number, cause in causes.items():
             self.assertRaisesRegex(ValueError, f"row 1: .*{cause}.*any_id=True", self.saved, [PAIR[0], number], international=True)
         ids = [*causes, 4402079460958, 7]

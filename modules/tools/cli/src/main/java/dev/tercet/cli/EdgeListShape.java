@@ -25,9 +25,12 @@ final class EdgeListShape {
     /** Fewer rows fit any pattern by chance. */
     private static final int ENOUGH_ROWS = 4;
 
+    /** A file that numbers this many vertices in the order of their first edges does so by design. */
+    private static final int ENOUGH_IDS = 50;
+
     private final InputFile file;
     private final boolean beginsWithEdge;
-    private final boolean mayBeFromPandas;
+    private final char delimiter;
 
     /** There are none for bare pairs of numbers. */
     private final List<ValueSketch> columns = new ArrayList<>();
@@ -47,19 +50,25 @@ final class EdgeListShape {
     private long laterImbalance;
     private boolean linksZeroAndOne;
 
-    /**
-     * @param beginsWithEdge the user has said that there is no header
-     * @param mayBeFromPandas a delimiter parts the fields, and no comment stands above them
-     */
-    EdgeListShape(InputFile file, boolean beginsWithEdge, boolean mayBeFromPandas) {
+    /** How many ids have first come in their order, from 0. It is negative once one has come too early. */
+    private long idsInOrder;
+
+    /** The rows above the first comment or empty line among them, or 0. */
+    private long rowsOfFirstSection;
+
+    /** @param beginsWithEdge the user has said that there is no header */
+    EdgeListShape(InputFile file, boolean beginsWithEdge, char delimiter) {
         this.file = file;
         this.beginsWithEdge = beginsWithEdge;
-        this.mayBeFromPandas = mayBeFromPandas;
+        this.delimiter = delimiter;
     }
 
     /** @param fields at least two */
     void add(List<String> fields, long line) {
         List<String> row = withoutRemarks(fields);
+        if (rows > 0 && rows == rowsOfFirstSection && mayFollowItsVertices(row)) {
+            throw file.badLine(line, "the section above it may be a list of vertices, as in TGF" + NOT_PLAIN);
+        }
         if (rows++ == 0) {
             firstRow = row;
             firstLine = line;
@@ -67,6 +76,10 @@ final class EdgeListShape {
                     .forEach(_ -> columns.add(new ValueSketch()));
         } else {
             noteLater(row);
+        }
+        if (rows <= SAMPLE_ROWS) {
+            firstIds.add(row.getFirst());
+            row.subList(0, 2).forEach(this::noteOrder);
         }
         if (row.get(1).startsWith("{") && !row.get(0).startsWith("{")) {
             throw file.badLine(line, "it has attributes after only one id" + NOT_PLAIN);
@@ -81,10 +94,13 @@ final class EdgeListShape {
         }
     }
 
-    /** Very many published lists begin with {@code 0 1}. Those have spaces or comments, and 0, 1 or 2 again. */
-    void atEnd(Rejects notes) {
-        boolean mayHaveHeader = !beginsWithEdge && beginsWithColumnNumbers() && !linksZeroAndOne;
-        if (mayHaveHeader && (mayBeFromPandas || leastLaterId > 2)) {
+    /** At a comment or an empty line. */
+    void endSection() {
+        rowsOfFirstSection = rowsOfFirstSection == 0 ? rows : rowsOfFirstSection;
+    }
+
+    void atEnd() {
+        if (!beginsWithEdge && beginsWithColumnNumbers() && !linksZeroAndOne && !isAsPublished()) {
             throw file.badLine(
                     firstLine,
                     "this may be an edge, or the header that pandas gives to unnamed columns, and the counts depend on it."
@@ -97,10 +113,29 @@ final class EdgeListShape {
         } else if (!columns.isEmpty()) {
             requireEndsFirst();
         }
-        if (mayHaveHeader && firstLine == 1) {
-            notes.addDoubt(file.label() + ", line 1 was counted as an edge. If it is the header that pandas gives to"
-                    + " unnamed columns, give --columns 0,1.");
+    }
+
+    /** Many of SNAP's lists begin with the edge {@code 0 1}, below comments or as the first of ids that go on in order. */
+    private boolean isAsPublished() {
+        boolean hasComments = firstLine > 1 && (delimiter == Fields.BLANKS || delimiter == '\t');
+        return hasComments
+                ? leastLaterId <= 2
+                : delimiter == Fields.BLANKS && leastLaterId == 0 && idsInOrder >= ENOUGH_IDS;
+    }
+
+    private void noteOrder(String field) {
+        long id = number(field);
+        if (idsInOrder >= 0 && idsInOrder < ENOUGH_IDS && id >= idsInOrder) {
+            idsInOrder = id == idsInOrder ? id + 1 : -1;
         }
+    }
+
+    private boolean mayFollowItsVertices(List<String> row) {
+        return beginsEachLineAnew() && (rows > SAMPLE_ROWS || firstIds.containsAll(row.subList(0, 2)));
+    }
+
+    private boolean beginsEachLineAnew() {
+        return firstIds.size() == Math.min(rows, SAMPLE_ROWS);
     }
 
     /** Without NetworkX's attributes, or a comment at the end. */
@@ -134,9 +169,6 @@ final class EdgeListShape {
     }
 
     private void sketch(List<String> row) {
-        if (rows <= SAMPLE_ROWS) {
-            firstIds.add(row.getFirst());
-        }
         for (int column = 0; column < Math.min(row.size(), columns.size()); column++) {
             String field = row.get(column).strip();
             values[column] = (field.endsWith(".0") ? field.substring(0, field.length() - 2) : field).hashCode();
@@ -153,8 +185,7 @@ final class EdgeListShape {
     private void requireEndsFirst() {
         double ofEnds = columns.get(0).likeness(columns.get(1));
         // In lists of neighbours, each vertex begins one line. In a transposed list, the columns outnumber the rows.
-        boolean beginsEachLineAnew = rows >= ENOUGH_ROWS && firstIds.size() == Math.min(rows, SAMPLE_ROWS);
-        double enough = rows < columns.size() ? 0 : beginsEachLineAnew ? ofEnds / 2 : ofEnds;
+        double enough = rows < columns.size() ? 0 : rows >= ENOUGH_ROWS && beginsEachLineAnew() ? ofEnds / 2 : ofEnds;
         for (int second = 2; second < columns.size(); second++) {
             for (int first = 0; first < second; first++) {
                 double likeness = columns.get(first).likeness(columns.get(second));

@@ -70,7 +70,8 @@ record NumberingPlan(String code, String trunk, BitSet lengths) {
         if (valid.isPresent()) {
             return valid.get();
         } else if (!prefix.isEmpty()
-                && ((prefix.equals("0") && prefix.equals(trunk) && lengths.get(length - 1))
+                && (((prefix.equals(code) || prefix.equals("0") && prefix.equals(trunk))
+                                && lengths.get(length - prefix.length()))
                         || PhoneNumbers.isValid(
                                 Long.parseLong(code + digits.substring(code.length() + prefix.length()))))) {
             throw new Rejected(

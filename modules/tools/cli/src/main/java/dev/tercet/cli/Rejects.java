@@ -7,9 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.csv.CSVFormat;
@@ -28,7 +26,6 @@ final class Rejects implements Closeable {
     private final String advice;
     private final @Nullable CSVPrinter printer;
     private final Map<String, Long> byReason = new HashMap<>();
-    private final List<String> doubts = new ArrayList<>();
     private final AtomicLong count = new AtomicLong();
 
     /** @param isCounted the option is then not suggested, since the other lines would give a count that is not the file's */
@@ -62,11 +59,6 @@ final class Rejects implements Closeable {
         count.incrementAndGet();
     }
 
-    /** About a line that was kept. */
-    synchronized void addDoubt(String note) {
-        doubts.add(note);
-    }
-
     /** Any thread may ask. */
     long count() {
         return count.get();
@@ -74,7 +66,6 @@ final class Rejects implements Closeable {
 
     /** Tells the user, if there were any. */
     synchronized void report(Output output) {
-        doubts.forEach(output::note);
         if (count() > 0) {
             output.note(Words.number(count()) + " lines rejected, and written to " + path + ":\n"
                     + summary(">LINES", byReason));

@@ -45,10 +45,7 @@ final class TextRows {
         this.heading = heading;
         this.records = records;
         this.rejects = rejects;
-        this.shape = new EdgeListShape(
-                file,
-                layout.noHeader(),
-                heading.delimiter() != Fields.BLANKS && (heading.delimiter() != '\t' || lines.rowLine() == 1));
+        this.shape = new EdgeListShape(file, layout.noHeader(), heading.delimiter());
         this.headers = new LaterHeaders(file, layout);
         this.isLikeHeader = heading.likeNamesOfEnds();
     }
@@ -98,7 +95,7 @@ final class TextRows {
                 rejects.add(file, lines.rowLine(), e.reason(), String.join("\n", furtherLines));
             }
         }
-        shape.atEnd(rejects);
+        shape.atEnd();
         if (heading.declaredRows().orElse(rows) != rows) {
             throw file.badRequest(
                     "says that it has " + Words.number(heading.declaredRows().getAsLong()) + " entries, but "
@@ -117,6 +114,7 @@ final class TextRows {
     private void addPair(String line) throws IOException, Rejected {
         boolean isMarked = isComment(line, layout);
         if (line.isBlank() || (isMarked && !(hasNames() && mayBeRowOfNames(line)))) {
+            shape.endSection();
             return;
         }
         char delimiter = delimiterOfPair(line);

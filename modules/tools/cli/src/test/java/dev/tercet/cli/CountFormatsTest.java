@@ -93,7 +93,7 @@ class CountFormatsTest {
     @Test
     void anEdgeThatIsTheSumOfSmallIdsIsNoTotal() throws IOException {
         assertThat(count("1 2\n1 3\n2 5\n").json().get("edges").asInt()).isEqualTo(3);
-        assertThat(count("0 1\n0 2\n0 3\n0 4\n0 5\n0 15").json().get("edges").asInt())
+        assertThat(count("0 2\n0 1\n0 3\n0 4\n0 5\n0 15").json().get("edges").asInt())
                 .isEqualTo(6);
     }
 
@@ -249,11 +249,32 @@ class CountFormatsTest {
         String joined = "0,1\n" + rest + "0,1\n" + rest;
         assertRefused("pandas", joined);
         assertThat(count(joined, "--columns=0,1").err()).contains("line 9", "joined on");
-        assertThat(count(("0,1\n" + rest).replace(',', ' ')).err()).contains("line 1 was counted as an edge");
         assertRight("0,1\n0,1\n" + rest, "--columns=0,1");
         assertRight("0,1\n" + rows("%d,%d"), "--columns=0,1");
-        assertRight(("0,1\n" + rest).replace(',', ' '));
+        assertRefused("pandas", ("0,1\n" + rest).replace(',', ' '));
+        assertRight(("0,1\n" + rest).replace(',', ' '), "--no-header");
         assertRight(("# FromNodeId,ToNodeId\n0,1\n" + rest).replace(',', '\t'));
+    }
+
+    @Test
+    void aPublishedListThatNumbersItsVerticesInOrderBeginsWithAnEdge() throws IOException {
+        String star = IntStream.range(1, 60).mapToObj(id -> "0 " + id + "\n").collect(Collectors.joining());
+        assertThat(count(star + "1 2\n").out()).contains("\"triangles\":1,\"edges\":60");
+        assertRefused("pandas", star.replace("0 7\n", ""));
+    }
+
+    @Test
+    void aListOfVerticesAboveTheEdgesIsRefused() throws IOException {
+        for (String label : List.of("%d", "1%d0", "v%d", "vertex %d")) {
+            for (String between : List.of("#\n", "# edges\n", "\n")) {
+                String vertices = IntStream.rangeClosed(1, 5)
+                        .mapToObj(id -> id + " " + label.formatted(6 - id) + "\n")
+                        .collect(Collectors.joining());
+                assertRefused("", vertices + between + rows("%d %d"));
+            }
+        }
+        assertRight(rows("%d %d") + "#\n" + rows("%d %d"));
+        assertRight(rows("%d %d\n"));
     }
 
     @Test

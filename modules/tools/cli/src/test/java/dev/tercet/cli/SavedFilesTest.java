@@ -83,13 +83,13 @@ class SavedFilesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            0 1;2 3;2 4;3 4 | 1 triangles among 4 edges
+            0 1;2 3;2 4;3 4 | pandas gives
             0,1;0,2;1,2 | pandas gives
             1 2;2 3 # bridge, new;1 3 0.5 | 1 triangles among 3 edges
             1 2 1;2 3 2;1 3 3 | 1 triangles among 3 edges
             ann bo 3 friend;bo cy 1 colleague;ann cy 2 friend | 1 triangles among 3 edges
             0,1;5,7;0,5;1,5 | pandas gives
-            0 1;3 4;0 2;1 2 | 1 triangles among 4 edges
+            0 1;3 4;0 2;1 2;1 0 | 1 triangles among 4 edges
             0 1;-50000 7;7 8 | pandas gives
             ;0,1;1,2;0,2 | line 2: this may be an edge, or the header
             ann knows bo 3;bo knows cy 1;ann knows cy 2 | columns 1 and 3
