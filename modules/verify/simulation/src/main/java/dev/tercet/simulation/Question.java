@@ -8,12 +8,12 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -197,9 +197,8 @@ sealed interface Question {
                     .filter(members -> members.contains(number))
                     .map(members -> dayOf(truth.closedAt(members, at)))
                     .toList();
-            List<LocalDate> begun = truth.existingEdges(at)
-                    .filter(ends -> ends.contains(number))
-                    .map(ends -> dayOf(truth.firstSeen(ends.getFirst(), ends.getLast(), at)))
+            List<LocalDate> begun = truth.contacts(number, at).stream()
+                    .map(contact -> dayOf(truth.firstSeen(number, contact, at)))
                     .toList();
             return unlessEqual(
                     dayOf(at)
@@ -225,15 +224,20 @@ sealed interface Question {
         @Override
         public Optional<String> fault(Result result, Recount truth) {
             long at = result.watermark();
+            Set<Long> group = new TreeSet<>(numbers);
             List<Answers.GroupEdge> edges = new ArrayList<>();
-            truth.existingEdges(at).filter(numbers::containsAll).forEach(ends -> {
-                long firstSeen = truth.firstSeen(ends.getFirst(), ends.getLast(), at);
-                if (hasBegun(firstSeen)) {
-                    edges.add(new Answers.GroupEdge(ends, firstSeen == 0 ? null : firstSeen));
+            for (long low : group) {
+                for (long high : truth.contacts(low, at)) {
+                    if (low < high && group.contains(high)) {
+                        long firstSeen = truth.firstSeen(low, high, at);
+                        if (hasBegun(firstSeen)) {
+                            edges.add(new Answers.GroupEdge(List.of(low, high), firstSeen == 0 ? null : firstSeen));
+                        }
+                    }
                 }
-            });
+            }
             long triangles = truth.existing(at)
-                    .filter(members -> numbers.containsAll(members) && hasBegun(truth.closedAt(members, at)))
+                    .filter(members -> group.containsAll(members) && hasBegun(truth.closedAt(members, at)))
                     .count();
             return unlessEqual(new Answers.Group(at, edges, triangles), result.value());
         }
@@ -252,31 +256,27 @@ sealed interface Question {
 
         @Override
         public Optional<String> fault(Result result, Recount truth) {
-            Map<Long, Set<Long>> contacts = new TreeMap<>();
-            truth.existingEdges(result.watermark())
-                    .flatMap(ends -> Stream.of(ends, ends.reversed()))
-                    .forEach(ends -> contacts.computeIfAbsent(ends.getFirst(), _ -> new TreeSet<>())
-                            .add(ends.getLast()));
-            Map<Long, Long> direct = new TreeMap<>();
-            contacts.forEach((number, own) -> {
-                if (!numbers.contains(number) && own.size() <= maxContacts) {
-                    direct.put(number, own.stream().filter(numbers::contains).count());
-                }
-            });
-            List<Answers.Neighbour> all = new ArrayList<>();
-            direct.forEach((number, given) -> all.add(new Answers.Neighbour(
-                    number,
-                    given,
-                    contacts.getOrDefault(number, Set.of()).stream()
-                            .filter(other -> direct.getOrDefault(other, 0L) > 0)
-                            .count())));
+            long at = result.watermark();
+            Map<Long, Long> direct = contactsOf(Set.copyOf(numbers), truth, at);
+            Map<Long, Long> shared = contactsOf(direct.keySet(), truth, at);
             return unlessEqual(
-                    all.stream()
-                            .filter(one -> one.direct() + one.shared() > 0)
-                            .sorted(Comparator.comparingLong(one -> -one.direct() - one.shared()))
+                    Stream.concat(direct.keySet().stream(), shared.keySet().stream())
+                            .distinct()
+                            .map(number -> new Answers.Neighbour(
+                                    number, direct.getOrDefault(number, 0L), shared.getOrDefault(number, 0L)))
+                            .sorted(Comparator.<Answers.Neighbour>comparingLong(one -> -one.direct() - one.shared())
+                                    .thenComparingLong(Answers.Neighbour::subscriber))
                             .limit(limit)
                             .toList(),
                     result.value());
+        }
+
+        /** How many of these each other subscriber is in touch with, without hubs and the numbers that were given. */
+        private Map<Long, Long> contactsOf(Set<Long> these, Recount truth, long at) {
+            Map<Long, Long> counts = new HashMap<>();
+            these.forEach(one -> truth.contacts(one, at).forEach(contact -> counts.merge(contact, 1L, Long::sum)));
+            counts.keySet().removeIf(number -> numbers.contains(number) || truth.edges(number, at) > maxContacts);
+            return counts;
         }
     }
 
@@ -328,9 +328,8 @@ sealed interface Question {
         public Optional<String> fault(Result result, Recount truth) {
             long at = result.watermark();
             long since = Math.min(at, Math.max(began, (at / DAY_MILLIS - days) * DAY_MILLIS));
-            Set<Long> present = timesNamed(truth.existingEdges(at)).keySet();
             List<Answers.Surge> top = truth.surges(since, at).entrySet().stream()
-                    .filter(row -> present.contains(row.getKey()))
+                    .filter(row -> truth.edges(row.getKey(), at) > 0)
                     .map(row -> new Answers.Surge(row.getKey(), row.getValue()))
                     .sorted(Comparator.comparingLong(Answers.Surge::closed)
                             .reversed()

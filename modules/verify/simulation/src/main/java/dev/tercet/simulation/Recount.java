@@ -25,7 +25,10 @@ final class Recount {
     /** @param made 0 if that is not known */
     private record Call(long stamp, long made) {}
 
+    private record Contact(long number, Life life) {}
+
     private final Map<Long, List<Life>> edges = new HashMap<>();
+    private final Map<Long, List<Contact>> contacts = new HashMap<>();
 
     /** The lives of each edge, by its smaller and then its larger end. */
     private final Map<Long, Map<Long, List<Life>>> higher = new TreeMap<>();
@@ -65,6 +68,10 @@ final class Recount {
             Stream.of(a, b, EVERYONE)
                     .forEach(number -> edges.computeIfAbsent(number, _ -> new ArrayList<>())
                             .addAll(ab));
+            for (Life life : ab) {
+                contacts.computeIfAbsent(a, _ -> new ArrayList<>()).add(new Contact(b, life));
+                contacts.computeIfAbsent(b, _ -> new ArrayList<>()).add(new Contact(a, life));
+            }
             higher.getOrDefault(b, Map.of()).forEach((c, bc) -> {
                 if (ofA.containsKey(c)) {
                     overlap(ab, overlap(bc, ofA.get(c)))
@@ -84,6 +91,14 @@ final class Recount {
         return edges.getOrDefault(number, List.of()).stream()
                 .filter(life -> life.covers(at))
                 .count();
+    }
+
+    /** In ascending order. */
+    List<Long> contacts(long number, long at) {
+        return contacts.getOrDefault(number, List.of()).stream()
+                .filter(contact -> contact.life.covers(at))
+                .map(Contact::number)
+                .toList();
     }
 
     Stream<List<Long>> existingEdges(long at) {
