@@ -13,6 +13,8 @@ Such a look-up undoes every change of every number. It ran on a thread of its ow
 **How it works.** Each node has one `ReadBudget`. A `Read` waits for a thread before each slice of about a megabyte. After four slices it is *costly*. Costly reads share a third of the node's threads, all reads share half, and one
 is always left for the cheap ones. So a node of one or two threads still gives reads two, of which one may be costly. Each slice that a read has had lets newer ones go ahead of it, but only by 300 ms, so nothing starves.
 
+A slice that has lasted 2 s [is stuck](bugs/group-unanswered-after-damage.md), and no longer counts.
+
 A read ends 1.2 s before its caller would give up, with `429 too_costly`, or with `503 overloaded` if it was cheap and the node was slow. A deadline alone would have made a hub unanswerable after
 hours of a frozen T, so a long walk is remembered as far as it got, and the next attempt goes on from there.
 

@@ -296,6 +296,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Alerts and questions
 
+- [One bad sector stopped all reads on a node](group-unanswered-after-damage.md)
 - [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md)
 - [The network's growth hid a ring](../rings-amid-growth.md)
 - [An alert kept first calls that had turned out to be wrong](alert-kept-wrong-first-calls.md)

@@ -132,6 +132,24 @@ class ReadBudgetTest {
     }
 
     @Test
+    void slicesThatWaitForAFailingDiskLetOtherReadsPass() {
+        for (int thread = 0; thread < THREADS / 2; thread++) {
+            machine.start(() -> budget.begin(TIMEOUT_MILLIS).offload(() -> work(1, 10 * TIMEOUT_MILLIS)));
+        }
+        world.runFor(100);
+        CompletableFuture<Boolean> other =
+                machine.start(() -> budget.begin(2 * TIMEOUT_MILLIS).offload(() -> true));
+        world.runFor(2 * TIMEOUT_MILLIS);
+        assertThat(other).isCompletedWithValue(true);
+
+        world.runFor(10 * TIMEOUT_MILLIS);
+        mostBusy = 0;
+        flood(platform.scope());
+        world.runFor(500);
+        assertThat(mostBusy).isEqualTo(THREADS / 2);
+    }
+
+    @Test
     void readsThatAreCancelledGiveTheirThreadsBack() {
         Scope scope = platform.scope().child();
         flood(scope);

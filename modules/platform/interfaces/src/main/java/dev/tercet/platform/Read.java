@@ -123,10 +123,16 @@ public final class Read {
     }
 
     private void awaitTurn(ReadBudget.Waiter waiter) {
-        try {
-            scheduler.await(waiter.turn(), Math.max(1, millisLeft.getAsLong()));
-        } catch (TercetException late) {
-            throw expired(isCostly());
+        while (true) {
+            try {
+                scheduler.await(waiter.turn(), Math.clamp(millisLeft.getAsLong(), 1, tuning.stuckSliceMillis / 2));
+                return;
+            } catch (TercetException late) {
+                if (millisLeft.getAsLong() <= 0) {
+                    throw expired(isCostly());
+                }
+                budget.passStuckSlices();
+            }
         }
     }
 

@@ -2,14 +2,16 @@ package dev.tercet.platform;
 
 import dev.tercet.platform.tuning.QueryTuning;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.NavigableSet;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The threads that all reads on a node share, so that questions cannot take the machine from counting. A {@link Read}
  * works in short slices, and waits for a thread before each. A read that has had a few slices is <i>costly</i>: it lets
- * newer reads go first, and never gets the last thread.
+ * newer reads go first, and never gets the last thread. A slice that is stuck, as on a bad sector, gives its thread up.
  */
 public final class ReadBudget {
     record Waiter(long dueMillis, long number, int threads, boolean isCostly, CompletableFuture<Void> turn) {}
@@ -24,6 +26,11 @@ public final class ReadBudget {
     private final int allThreads;
     private final NavigableSet<Waiter> ordinary = new TreeSet<>(ORDER);
     private final NavigableSet<Waiter> costly = new TreeSet<>(ORDER);
+
+    /** Since when each slice has had its threads, the earliest first. */
+    private final SequencedMap<Waiter, Long> running = new LinkedHashMap<>();
+
+    private int stuck;
     private int busy;
     private int busyWithCostly;
     private long waiters;
@@ -60,13 +67,26 @@ public final class ReadBudget {
         long dueMillis = platform.scheduler().monotonicMillis() + yieldMillis;
         Waiter waiter = new Waiter(dueMillis, waiters++, threads, isCostly, new CompletableFuture<>());
         queueOf(waiter).add(waiter);
-        admit();
+        passStuckSlices();
         return waiter;
     }
 
     void leave(Waiter waiter) {
-        if (!queueOf(waiter).remove(waiter)) {
+        if (running.remove(waiter) != null) {
             count(waiter, -1);
+        } else if (!queueOf(waiter).remove(waiter)) {
+            stuck--;
+        }
+        admit();
+    }
+
+    void passStuckSlices() {
+        long latestMillis = platform.scheduler().monotonicMillis() - tuning.stuckSliceMillis;
+        while (stuck < tuning.mostStuckSlices
+                && !running.isEmpty()
+                && running.firstEntry().getValue() <= latestMillis) {
+            count(running.pollFirstEntry().getKey(), -1);
+            stuck++;
         }
         admit();
     }
@@ -83,6 +103,7 @@ public final class ReadBudget {
                 return;
             }
             queueOf(next).remove(next);
+            running.put(next, platform.scheduler().monotonicMillis());
             count(next, 1);
             next.turn.complete(null);
         }

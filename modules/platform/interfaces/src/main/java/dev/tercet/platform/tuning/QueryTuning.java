@@ -115,6 +115,12 @@ public final class QueryTuning extends DerivedSection {
     /** A read that needs more slices than this is costly. A usual look-up, or the next step of a surge window, needs one. */
     public final int ordinarySlices = 4;
 
+    /** A slice computes for some milliseconds. One that lasts this long waits for a failing disk, and uses no processor. */
+    public final long stuckSliceMillis = deadlines.lateMillis * 2 / 3;
+
+    /** So many stuck slices make way for other reads. Each keeps its memory, so further ones do not. */
+    public final int mostStuckSlices = 16;
+
     /** For each slice that it has had, a read lets those go first that come this much later. */
     public final long yieldMillisPerSlice = 10;
 
