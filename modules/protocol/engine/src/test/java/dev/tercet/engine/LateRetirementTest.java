@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -17,9 +16,8 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class LateRetirementTest {
-    /** With this tuning, a tally stops minutes ahead of a frozen T, and not hours. */
+    /** With this tuning, the headers of a tally's log leave the heap seconds ahead of a frozen T, and not hours. */
     @Test
-    @KnownBug(page = "late-retirement-is-slow", failsWith = "the age of T after the retirement")
     void aLateRetirementMakesTFresh() {
         Tuning cramped = Tuning.from(Draw.random(new Random(1), true));
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1))).with(cramped)) {
@@ -38,8 +36,6 @@ class LateRetirementTest {
             cluster.world.runFor(30_000);
 
             Status status = cluster.status();
-            // The bug costs another 8 s.
-            cluster.await(later -> later.now() - later.watermark() < 15_000, 60_000);
             assertThat(status.now() - status.watermark())
                     .as("the age of T after the retirement")
                     .isLessThan(15_000);

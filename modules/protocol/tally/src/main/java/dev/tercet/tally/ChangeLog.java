@@ -11,11 +11,12 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tally's recent entries, on disk, with their headers in memory. It serves as the redo log, as the history of
+ * A tally's recent entries, on disk, with their {@link Headers} at hand. It serves as the redo log, as the history of
  * every subscriber, and as the input for surges. The operating system's cache keeps the newest part warm.
  *
  * <p>A new entry can be read at once, and is written with the next {@link #sync}, so T never waits for this disk. Until
@@ -30,20 +31,33 @@ final class ChangeLog implements AutoCloseable {
     /** Whole files are dropped, so the log keeps up to a sixteenth more history than it must. */
     private static final int SEGMENTS_PER_HISTORY = 16;
 
+    /** The pages of headers that stay on the heap. Together they hold the default history several times. */
+    private static final int RECENT_PAGES = 16;
+
+    /** A log has this many files only while T is frozen. Each stays open, so further ones end only when they are full. */
+    private static final int MANY_SEGMENTS = 256;
+
     private final Scheduler scheduler;
     private final Disk disk;
     private final String folder;
     private final long segmentEpochs;
     private final long segmentBytes;
     private final long mostHeldBytes;
+    private final int pageEntries;
+    private final Pool memory;
     private final Mutex writer;
     private final List<Segment> segments = new ArrayList<>();
     private final Deque<Stored> held = new ArrayDeque<>();
     private long heldBytes;
     private Span span;
 
-    /** @param floor every entry is after this epoch */
-    ChangeLog(Platform platform, Identity identity, long floor) {
+    /**
+     * @param memory is for this log alone, and must outlast it
+     * @param floor every entry is after this epoch
+     */
+    ChangeLog(Platform platform, Identity identity, Pool memory, long floor) {
+        this.memory = memory;
+        this.pageEntries = platform.tuning().tally().pageEntries;
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.folder = identity.tablePath(Store.LOG);
@@ -51,7 +65,7 @@ final class ChangeLog implements AutoCloseable {
         this.segmentBytes = platform.tuning().tally().segmentBytes;
         this.mostHeldBytes = platform.tuning().tally().stepBytes;
         this.writer = new Mutex(scheduler);
-        this.span = new Span(floor);
+        this.span = new Span(floor, pageEntries);
     }
 
     /** Reads the headers up to the first that is torn or out of sequence. Must be followed by {@link #cut}. */
@@ -68,12 +82,13 @@ final class ChangeLog implements AutoCloseable {
             for (long offset = 0, size = segment.file().size(); offset < size; ) {
                 Entry entry = headerAt(segment, offset);
                 if (entry != null && span.all().isEmpty()) {
-                    span = new Span(entry.previous());
+                    span = new Span(entry.previous(), pageEntries);
                 }
                 if (entry == null || entry.previous() != span.lastEpoch() || offset + entry.bytes() > size) {
                     return;
                 }
                 span = span.plus(new Stored(entry, segment, offset));
+                dueForShelf().ifPresent(page -> page.shelve(memory));
                 offset += entry.bytes();
             }
         }
@@ -81,12 +96,14 @@ final class ChangeLog implements AutoCloseable {
 
     /** Removes all that lies after the epoch's entry, and makes the rest durable. Whole entries are set aside. */
     void cut(long epoch) {
-        Span kept = new Span(span.floor());
-        for (Stored stored : span.between(span.floor(), epoch)) {
-            kept = kept.plus(stored);
+        Span scanned = span;
+        span = new Span(scanned.floor(), pageEntries);
+        for (Stored stored : scanned.between(scanned.floor(), epoch)) {
+            span = span.plus(stored);
+            dueForShelf().ifPresent(page -> page.shelve(memory));
             stored.segment().bytes = stored.offset() + stored.entry().bytes();
         }
-        span = kept;
+        scanned.pages().forEach(page -> page.discard(memory));
         while (!segments.isEmpty() && segments.getLast().bytes == 0) {
             SetAside.end(disk, segments.getLast(), 0);
             drop(segments.removeLast());
@@ -119,11 +136,21 @@ final class ChangeLog implements AutoCloseable {
                 .toList();
     }
 
-    /** To be called before each entry is added, so that a slow or full disk cannot fill the heap. */
+    /** To be called before each entry is added, so that neither a slow or full disk nor a frozen T can fill the heap. */
     void makeRoom() {
         if (heldBytes >= mostHeldBytes) {
             write();
         }
+        if (dueForShelf().isPresent()) {
+            writer.run(() -> dueForShelf().ifPresent(page -> scheduler.offload(() -> page.shelve(memory))));
+        }
+    }
+
+    private Optional<Headers> dueForShelf() {
+        int place = span.pages().size() - 1 - RECENT_PAGES;
+        return place < 0
+                ? Optional.empty()
+                : Optional.of(span.pages().get(place)).filter(page -> !page.isShelved());
     }
 
     /** The header of a whole entry. Fails with CORRUPT unless that can be the next. */
@@ -141,7 +168,9 @@ final class ChangeLog implements AutoCloseable {
     /** It neither waits nor fails. */
     void add(Entry entry, byte[] bytes) {
         Segment last = segments.isEmpty() ? null : segments.getLast();
-        if (last == null || last.bytes >= segmentBytes || entry.epoch() - last.firstEpoch >= segmentEpochs) {
+        if (last == null
+                || last.bytes >= segmentBytes
+                || entry.epoch() - last.firstEpoch >= segmentEpochs && segments.size() < MANY_SEGMENTS) {
             segments.add(new Segment(disk, folder, entry.epoch()));
         }
         Stored stored = new Stored(entry, segments.getLast(), segments.getLast().hold(bytes));
@@ -247,8 +276,13 @@ final class ChangeLog implements AutoCloseable {
     void dropOldest(List<Stored> expired) {
         if (segments.getFirst().pins == 0) {
             Segment oldest = segments.removeFirst();
+            List<Headers> pages = span.pages();
             span = span.after(expired.getLast().epoch());
+            List<Headers> dropped = pages.subList(0, pages.size() - span.pages().size());
             scheduler.offload(() -> drop(oldest));
+            if (!dropped.isEmpty()) {
+                writer.run(() -> scheduler.offload(() -> dropped.forEach(page -> page.release(memory))));
+            }
         }
     }
 

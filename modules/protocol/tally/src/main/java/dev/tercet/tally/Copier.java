@@ -22,7 +22,7 @@ final class Copier {
     private final CopyPlan plan;
     private final ChangeLog log;
 
-    Copier(Platform platform, Identity identity, OtherTallies others, CopyPlan plan) {
+    Copier(Platform platform, Identity identity, Pool memory, OtherTallies others, CopyPlan plan) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().tally();
         this.disk = platform.disk();
@@ -30,7 +30,7 @@ final class Copier {
         this.others = others;
         this.fullDisk = new FullDisk(platform);
         this.plan = plan;
-        this.log = new ChangeLog(platform, identity, plan.log().after());
+        this.log = new ChangeLog(platform, identity, memory, plan.log().after());
     }
 
     /** The snapshot gets its name last, so that half a copy never loads. Fails if no replica has some piece. */

@@ -111,7 +111,6 @@ final class Follower {
         try (Merge merge = feeds.merge(scope, store.applied())) {
             others.graphs().forEach(graph -> merge.add(FeedId.credits(graph), region));
             while (!twin.isWorthFollowing()) {
-                awaitWatermark();
                 Merge.Step step = merge.next(tuning.stepBytes, tuning.creditsLateMillis);
                 if (step.through() == store.applied()
                         && store.applied() < others.progress().archived()) {
@@ -131,16 +130,6 @@ final class Follower {
                 throw e;
             }
             return false;
-        }
-    }
-
-    private void awaitWatermark() {
-        while (store.log()
-                        .span()
-                        .between(others.progress().watermark(), store.lastEntryEpoch())
-                        .size()
-                > tuning.maxEntriesAhead) {
-            scheduler.sleep(tuning.maintenanceMillis);
         }
     }
 

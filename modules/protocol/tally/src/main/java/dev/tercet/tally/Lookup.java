@@ -179,7 +179,7 @@ final class Lookup {
                 walk.end();
                 return cost;
             }
-            if (!stored.equals(current)) {
+            if (current == null || stored.epoch() != current.epoch()) {
                 block = stored.read(walk.shard(), 1)[0];
                 current = stored;
                 cost += stored.cost(walk.shard());

@@ -150,8 +150,8 @@ final class Replica implements HostedParts.Replica {
 
     private void copy(CopyPlan plan) {
         LOG.info("Copying {} from its other replicas", identity.folder());
-        try {
-            new Copier(platform, identity, others, plan).run();
+        try (Pool memory = new Pool(share)) {
+            new Copier(platform, identity, memory, others, plan).run();
             platform.counters().increment(Counter.TALLY_COPIES);
         } catch (TercetException e) {
             LOG.warn("Could not copy {}: {}", identity.folder(), e.getMessage());

@@ -3,26 +3,41 @@ package dev.tercet.tally;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.model.Numbers;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The log's entries as they were at one moment. It never changes, so any thread may use it. */
 final class Span {
-    private final Stored[] entries;
+    private final List<Headers> pages;
+    private final int pageEntries;
+
+    /** The entries of the first page that have been dropped. */
+    private final int skipped;
+
     private final int size;
     private final long floor;
 
     /** An empty span. */
-    Span(long floor) {
-        this(new Stored[0], 0, floor);
+    Span(long floor, int pageEntries) {
+        this(List.of(), pageEntries, 0, 0, floor);
     }
 
-    private Span(Stored[] entries, int size, long floor) {
-        this.entries = entries;
+    private Span(List<Headers> pages, int pageEntries, int skipped, int size, long floor) {
+        this.pages = pages;
+        this.pageEntries = pageEntries;
+        this.skipped = skipped;
         this.size = size;
         this.floor = floor;
+    }
+
+    /** Oldest first. All but the last are full. */
+    List<Headers> pages() {
+        return pages;
     }
 
     /** Every change after this epoch is here. */
@@ -31,11 +46,11 @@ final class Span {
     }
 
     long lastEpoch() {
-        return size == 0 ? floor : entries[size - 1].epoch();
+        return size == 0 ? floor : get(size - 1).epoch();
     }
 
     List<Stored> all() {
-        return Arrays.asList(entries).subList(0, size);
+        return new All();
     }
 
     /** The entries of the epochs in (after, through]. */
@@ -45,7 +60,7 @@ final class Span {
 
     /** From this epoch on, the span knows the whole graph's counts. Earlier ones are in the {@link GlobalHistory}. */
     long historyEnd(long origin) {
-        return floor == origin || size == 0 ? floor : entries[0].epoch();
+        return floor == origin || size == 0 ? floor : get(0).epoch();
     }
 
     /** The whole graph's counts from {@link #historyEnd} up to but not including an epoch that has been reached. */
@@ -66,7 +81,7 @@ final class Span {
     @Nullable
     Stored atOrBefore(long epoch) {
         int count = countThrough(epoch);
-        return count == 0 ? null : entries[count - 1];
+        return count == 0 ? null : get(count - 1);
     }
 
     /** See {@link TallyReport#fingerprints}. */
@@ -86,32 +101,53 @@ final class Span {
     /** The header that holds at an epoch from {@link #historyEnd} on. Before the first entry ever, it is all zeros. */
     Entry entryAt(long epoch) {
         int count = countThrough(epoch);
-        return count == 0 ? Entry.initial(floor) : entries[count - 1].entry();
+        return count == 0 ? Entry.initial(floor) : get(count - 1).entry();
     }
 
-    /** The result shares this span's array, so this may be called only on the newest span. */
+    /** The result shares this span's pages, so this may be called only on the newest span. */
     Span plus(Stored next) {
-        Stored[] room = size < entries.length ? entries : Arrays.copyOf(entries, Math.max(8, 2 * size));
-        room[size] = next;
-        return new Span(room, size + 1, floor);
+        int index = (skipped + size) % pageEntries;
+        List<Headers> room = index > 0
+                ? pages
+                : Stream.concat(pages.stream(), Stream.of(new Headers(pageEntries)))
+                        .toList();
+        room.getLast().set(index, next);
+        return new Span(room, pageEntries, skipped, size + 1, floor);
     }
 
     /** Drops the entries through an epoch, which must be that of one of them. */
     Span after(long epoch) {
-        Stored[] kept = Arrays.copyOfRange(entries, countThrough(epoch), size);
-        return new Span(kept, kept.length, epoch);
+        int dropped = countThrough(epoch);
+        List<Headers> kept = List.copyOf(pages.subList((skipped + dropped) / pageEntries, pages.size()));
+        return new Span(kept, pageEntries, (skipped + dropped) % pageEntries, size - dropped, epoch);
+    }
+
+    private Stored get(int index) {
+        return pages.get((skipped + index) / pageEntries).get((skipped + index) % pageEntries);
     }
 
     private int countThrough(long epoch) {
         int low = 0;
         for (int high = size; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (entries[middle].epoch() <= epoch) {
+            if (get(middle).epoch() <= epoch) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
         return low;
+    }
+
+    private final class All extends AbstractList<Stored> implements RandomAccess {
+        @Override
+        public Stored get(int index) {
+            return Span.this.get(Objects.checkIndex(index, size));
+        }
+
+        @Override
+        public int size() {
+            return size;
+        }
     }
 }

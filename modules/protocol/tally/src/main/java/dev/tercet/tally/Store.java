@@ -55,7 +55,7 @@ final class Store implements AutoCloseable {
         this.tuning = platform.tuning().tally();
         this.identity = identity;
         table = new Table(identity, share, platform.threads());
-        log = new ChangeLog(platform, identity, identity.origin());
+        log = new ChangeLog(platform, identity, table.newPool(), identity.origin());
         globalHistory = new GlobalHistory(disk, identity);
         tableWriter = new Mutex(scheduler);
         snapshotWriter = new Mutex(scheduler);

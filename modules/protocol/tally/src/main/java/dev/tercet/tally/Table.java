@@ -73,15 +73,18 @@ final class Table implements AutoCloseable {
 
     /** One for each group of shards. They last until they are freed, or the table is closed. Called by a task. */
     List<Pool> newPools() {
-        List<Pool> more = Stream.generate(() -> new Pool(share)).limit(GROUPS).toList();
-        pools.addAll(more);
-        return more;
+        return Stream.generate(this::newPool).limit(GROUPS).toList();
+    }
+
+    Pool newPool() {
+        Pool memory = new Pool(share);
+        pools.add(memory);
+        return memory;
     }
 
     /** Lends the work a pool of its own. Called by a task. */
     <T> T withPool(Function<Pool, T> work) {
-        Pool memory = new Pool(share);
-        pools.add(memory);
+        Pool memory = newPool();
         try {
             return work.apply(memory);
         } finally {

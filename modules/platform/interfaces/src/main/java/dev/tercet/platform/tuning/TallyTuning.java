@@ -20,11 +20,8 @@ public final class TallyTuning extends DerivedSection {
     /** A smaller piece of a tally is not worth a scratch file, and stays in memory. */
     public final long spillsFromBytes = shrink(128L << 10, 1L);
 
-    /**
-     * A tally that has this many entries past a frozen T waits, since each takes 200 bytes of heap. That is about twenty
-     * hours, since stamps are coarse meanwhile. The credits are kept meanwhile, so a longer outage costs only the time to catch up.
-     */
-    public final int maxEntriesAhead = shrink(150_000, 600);
+    /** The headers of a long log leave the heap in pages of this many, which is enough for one to spill. */
+    public final int pageEntries = shrink(1_200, 2);
 
     /** A snapshot copies this many records at a time. Other tasks wait meanwhile, for well under a millisecond. */
     public final int snapshotFrameRecords = shrink(4_096, 12);
