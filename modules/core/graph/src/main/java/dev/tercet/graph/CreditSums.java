@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import dev.tercet.model.CreditRows;
 import dev.tercet.model.Credits;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Collects a half-epoch's credits. They are summed when they are sorted for the tallies. Before that, a table that fits
@@ -30,12 +31,21 @@ final class CreditSums {
     /** Each is a credit: a subscriber, and its triangles in the lowest bits. */
     private long[] cells = new long[1];
 
+    private long mostRows = Long.MAX_VALUE;
+    private Consumer<CreditRows> overflow = _ -> {};
+
     private long triangles;
     private long edges;
 
     CreditSums(long multiplier, int mostLooseRows) {
         this.multiplier = multiplier;
         this.rows = new CreditRows(mostLooseRows);
+    }
+
+    /** @param strands how many share its limit */
+    void overflowInto(CreditOverflow target, int strands) {
+        mostRows = target.shareOf(strands);
+        overflow = target::drain;
     }
 
     /** Makes room for the credits of so many changing entries. */
@@ -99,6 +109,9 @@ final class CreditSums {
         }
         toRows(waiting, pushedOut);
         waitingCount = 0;
+        if (rows.rowsAtMost() > mostRows) {
+            overflow.accept(rows);
+        }
     }
 
     private void emptyCells() {

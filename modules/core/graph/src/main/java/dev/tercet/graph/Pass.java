@@ -5,6 +5,7 @@ import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One group's way through one half-epoch. In each round, every group sends one message to every group, itself included.
@@ -94,6 +95,7 @@ public final class Pass {
     private Backlog backlog = Backlog.NONE;
     private int round;
     private int looks;
+    private Optional<CreditOverflow> overflow = Optional.empty();
     private int earliestDate = Dates.NONE;
 
     Pass(ShardGroup group, HalfEpoch half, Valuation valuation) {
@@ -118,6 +120,9 @@ public final class Pass {
                         valuation.usualDate(),
                         earliestDate,
                         looks / strands.all().size()));
+        overflow.ifPresent(target -> strands.all()
+                .forEach(
+                        strand -> strand.sums.overflowInto(target, strands.all().size())));
         deal(share);
         if (share.backlog != Backlog.NONE) {
             strands.all().getFirst().outbox.tellAll(0, share.backlog == Backlog.MORE ? 1 : 0, Message.DUE);
@@ -173,6 +178,11 @@ public final class Pass {
                 .add(Changes.Cause.MOVE_IN, hubs.gained);
         return new Outcome(
                 Credits.join(strands.map(strand -> strand.sums.toCredits(half.sign()))), log.toList(), backlog);
+    }
+
+    /** The outcome then lacks the credits that went there. Call it before the first step. */
+    public void overflowInto(CreditOverflow target) {
+        overflow = Optional.of(target);
     }
 
     /** Lets it look for {@link Clue}s at so many edges. Call it before the first step. */

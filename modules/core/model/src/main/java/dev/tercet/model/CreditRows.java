@@ -67,6 +67,11 @@ public final class CreditRows {
         }
     }
 
+    /** No more subscribers than this have a row. */
+    public long rowsAtMost() {
+        return size + packed.size() / 2L;
+    }
+
     /** In no particular order. A subscriber may have several rows. */
     public void forEach(Visitor visitor) {
         unpack(packed.reader(), visitor);

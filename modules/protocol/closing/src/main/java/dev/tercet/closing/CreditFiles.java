@@ -18,6 +18,7 @@ final class CreditFiles {
     private final String folder;
     private final int salt;
     private final Signal useEnded;
+    private final BulkFiles bulk;
     private @Nullable EpochLog log;
     /** Reads take turns, and the last is kept. So all who need one epoch's credits share them, however large they are. */
     private final Mutex reading;
@@ -36,10 +37,16 @@ final class CreditFiles {
         this.salt = salt;
         this.reading = new Mutex(platform.scheduler());
         this.useEnded = new Signal(platform.scheduler());
+        this.bulk = new BulkFiles(platform, folder + "-in-bulk", () -> isDamaged = true);
+    }
+
+    BulkFiles bulk() {
+        return bulk;
     }
 
     /** Keeps the files of an earlier start if they continue the given epoch, and returns the epoch that they reach. */
     long open(long after) {
+        bulk.open();
         OptionalLong start = platform.scheduler()
                 .offload(() -> platform.disk().list(folder).stream()
                         .filter(name -> name.matches("\\d{1,18}"))
@@ -90,6 +97,7 @@ final class CreditFiles {
         } else if (log != null) {
             log.trim(epoch);
         }
+        bulk.dropThrough(epoch);
     }
 
     Chunk read(long after) {

@@ -1,6 +1,7 @@
 package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.feed.Bulk;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.EpochBuffer;
 import dev.tercet.feed.FeedSource;
@@ -66,6 +67,14 @@ final class CreditLog implements FeedSource {
         recent.dropThrough(older.open(state.progress().archived()));
     }
 
+    BulkFiles bulk() {
+        return older.bulk();
+    }
+
+    void serveBulk(Bulk.Ask ask, Consumer<Bulk.Piece> out) {
+        bulk().serve(ask, () -> state.progress().archived() < ask.epoch() && ask.epoch() <= through(), out);
+    }
+
     long through() {
         return recent.through();
     }
@@ -122,7 +131,10 @@ final class CreditLog implements FeedSource {
 
     private long sumOf(List<Chunk.Item> items) {
         return items.stream()
-                .mapToLong(item -> CreditCodec.fingerprint(item.payload(), regions, item.epoch()))
+                .mapToLong(item -> CreditCodec.fingerprint(item.payload(), regions, item.epoch())
+                        + Bulk.Note.in(item.payload()).stream()
+                                .mapToLong(Bulk.Note::fingerprint)
+                                .sum())
                 .sum();
     }
 

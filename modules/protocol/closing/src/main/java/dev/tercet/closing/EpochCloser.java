@@ -46,6 +46,7 @@ final class EpochCloser implements Forgetting.Team {
     private final PartStore store;
     private final Exchange exchange;
     private final CreditCodec codec;
+    private final BulkWriter bulk;
     private final Stopwatch stopwatch;
     private final ClueBox clues;
     private final int index;
@@ -61,6 +62,7 @@ final class EpochCloser implements Forgetting.Team {
             PartStore store,
             Exchange exchange,
             CreditCodec codec,
+            BulkWriter bulk,
             Stopwatch stopwatch,
             ClueBox clues,
             int index,
@@ -70,6 +72,7 @@ final class EpochCloser implements Forgetting.Team {
         this.store = store;
         this.exchange = exchange;
         this.codec = codec;
+        this.bulk = bulk;
         this.stopwatch = stopwatch;
         this.clues = clues;
         this.index = index;
@@ -155,9 +158,10 @@ final class EpochCloser implements Forgetting.Team {
         int looks = clues.looks();
         Step step = store.compute(group -> {
             Pass pass = group.begin(half, valuation);
+            pass.overflowInto(bulk.overflowOf(half));
             pass.allowLooks(looks);
             pass.allowSlowClues(earliestLive);
-            return step(pass, pass.deduplicate(share.apply(group)));
+            return step(pass, half, pass.deduplicate(share.apply(group)));
         });
         if (!half.departures() && valuation.hasAges()) {
             // That step is mostly the lookups of repeats.
@@ -166,7 +170,7 @@ final class EpochCloser implements Forgetting.Team {
         while (step.outcome == null) {
             Step sent = step;
             List<byte[]> received = swap(sent.encoded, Letters::areSameMessages);
-            step = store.compute(_ -> step(sent.pass, sent.pass.exchange(decode(received, sent.messages))));
+            step = store.compute(_ -> step(sent.pass, half, sent.pass.exchange(decode(received, sent.messages))));
         }
         clues.add(step.pass.clues(), step.pass.looksTaken());
         passMillis += scheduler.monotonicMillis() - beganMillis;
@@ -175,18 +179,24 @@ final class EpochCloser implements Forgetting.Team {
 
     /** Takes the epoch's last round. */
     private byte[] sumOverParts(Credits arrivals, Credits departures, List<Long> erased, int format) {
-        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals, departures, erased));
-        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own, codec::haveSameSum);
-        return scheduler.offload(() -> codec.sum(all, format));
+        List<byte[]> own = bulk.split(codec, arrivals, departures, erased);
+        List<byte[]> all =
+                exchange.swap(Round.lastOf(epoch), own, (one, other) -> BulkWriter.areSame(codec, one, other));
+        return scheduler.offload(() -> BulkWriter.sum(codec, all, format));
     }
 
     /** A part's message to itself is never encoded. */
-    private Step step(Pass pass, List<Message> messages) {
+    private Step step(Pass pass, HalfEpoch half, List<Message> messages) {
         List<byte[]> encoded = new ArrayList<>(messages.size());
         for (int receiver = 0; receiver < messages.size(); receiver++) {
             encoded.add(receiver == index ? new byte[0] : messages.get(receiver).encode());
         }
-        return new Step(pass, messages, encoded, messages.isEmpty() ? pass.finish() : null);
+        return new Step(pass, messages, encoded, messages.isEmpty() ? finish(pass, half) : null);
+    }
+
+    private Pass.Outcome finish(Pass pass, HalfEpoch half) {
+        Pass.Outcome all = pass.finish();
+        return new Pass.Outcome(bulk.overflowOf(half).afterPass(all.credits()), all.changes(), all.backlog());
     }
 
     private List<Message> decode(List<byte[]> received, List<Message> sent) {

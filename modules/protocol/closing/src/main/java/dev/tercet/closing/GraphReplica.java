@@ -127,6 +127,10 @@ final class GraphReplica implements HostedParts.Replica {
         return store;
     }
 
+    CreditLog credits() {
+        return credits;
+    }
+
     Leader leader() {
         return leader;
     }

@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Usage;
+import dev.tercet.feed.Bulk;
 import dev.tercet.feed.Feeds;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
@@ -49,6 +50,11 @@ public final class Graphs {
 
     public void start() {
         clues.serve(membership.network());
+        membership
+                .network()
+                .serveStream(
+                        Bulk.RPC,
+                        (ask, out) -> replicas.get(ask.finder()).credits().serveBulk(ask, out));
         membership
                 .network()
                 .serveStream(

@@ -316,17 +316,21 @@ final class Leader {
         stopwatch.enter(Stage.COMPUTING);
         long ownMillis = stopwatch.ownMillis();
         Milestone.BEGUN.pass(epoch, part);
-        EpochCloser.Closed closed = new EpochCloser(
-                        platform.scheduler(),
-                        scope,
-                        store,
-                        stint.exchange,
-                        codec,
-                        stopwatch,
-                        clues,
-                        part.index(),
-                        epoch)
-                .close(next.payloads(), agenda, stint.calendar, stint.transfers, stint.format);
+        EpochCloser.Closed closed;
+        try (BulkWriter bulk = new BulkWriter(node, part, credits.bulk().draft(epoch), stint.format)) {
+            closed = new EpochCloser(
+                            platform.scheduler(),
+                            scope,
+                            store,
+                            stint.exchange,
+                            codec,
+                            bulk,
+                            stopwatch,
+                            clues,
+                            part.index(),
+                            epoch)
+                    .close(next.payloads(), agenda, stint.calendar, stint.transfers, stint.format);
+        }
         sketcher.remember(epoch, closed.dealt());
         copyCost.addRecords(closed.dealt().count());
         records += closed.dealt().count();

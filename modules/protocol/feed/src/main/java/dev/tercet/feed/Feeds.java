@@ -28,6 +28,7 @@ public final class Feeds {
     private final Network network;
     private final Gateway gateway;
     private final CopyThrottle throttle;
+    private final Bulk bulk;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
     private final Map<FeedId, Long> passedThrough = new ConcurrentHashMap<>();
     private final Map<FeedId, Lulls> lulls = new ConcurrentHashMap<>();
@@ -45,6 +46,7 @@ public final class Feeds {
         this.links = membership.links();
         this.network = membership.network();
         this.throttle = membership.copyThrottle();
+        this.bulk = new Bulk(platform, membership);
         this.gateway = new Gateway(platform, state, this);
         network.serveStream(Pull.RPC, this::serve);
         network.serveStream(
@@ -78,6 +80,10 @@ public final class Feeds {
         };
         sources.put(feed, whileOpen);
         scope.ended().thenRun(() -> sources.remove(feed, whileOpen));
+    }
+
+    public Bulk bulk() {
+        return bulk;
     }
 
     public void resolveWith(References resolver) {

@@ -5,6 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * What changed in one shard in one epoch: rows in the order of their ids, as columns of fixed bit width, so that they
@@ -24,6 +25,7 @@ final class Block {
     static final long MAX_BACK = (1 << 20) - 1;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int COLUMNS = 5;
     private static final int HEADER_BYTES = 17;
     private static final int TRAILER_BYTES = 8;
     private static final int NUMBER_BITS = 50;
@@ -79,24 +81,40 @@ final class Block {
     /** Uses up the rows. */
     static byte[] encode(Columns rows, int idsBefore, long[] newcomers, int[] erased) {
         for (int row = 0; row < rows.size; row++) {
-            rows.contacts[row] = rows.contacts[row] << 1 ^ rows.contacts[row] >> 63;
+            rows.contacts[row] = zigzag(rows.contacts[row]);
         }
-        long[][] columns = {rows.ids, rows.closed, rows.opened, rows.contacts, rows.backs};
-        byte[] widths = new byte[columns.length];
+        return encode(List.of(rows), idsBefore, newcomers, erased);
+    }
+
+    static long zigzag(long value) {
+        return value << 1 ^ value >> 63;
+    }
+
+    /** @param batches are gone through several times. Their contacts are zigzag-coded already. */
+    static byte[] encode(Iterable<Columns> batches, int idsBefore, long[] newcomers, int[] erased) {
+        byte[] widths = new byte[COLUMNS];
+        int rows = 0;
+        for (Columns batch : batches) {
+            rows += batch.size;
+            for (int column = 0; column < COLUMNS; column++) {
+                widths[column] = (byte) Math.max(widths[column], width(column(batch, column), batch.size));
+            }
+        }
         long bits = (long) newcomers.length * NUMBER_BITS + (long) erased.length * Integer.SIZE;
-        for (int column = 0; column < columns.length; column++) {
-            widths[column] = width(columns[column], rows.size);
-            bits += (long) rows.size * widths[column];
+        for (byte width : widths) {
+            bits += (long) rows * width;
         }
         byte[] out = new byte[HEADER_BYTES + (int) ((bits + 7) / 8) + TRAILER_BYTES];
         ByteBuffer.wrap(out)
-                .putInt(rows.size)
+                .putInt(rows)
                 .putInt(newcomers.length)
                 .putInt(idsBefore)
                 .put(widths);
         long bit = 8L * HEADER_BYTES;
-        for (int column = 0; column < columns.length; column++) {
-            bit = pack(out, bit, columns[column], rows.size, widths[column]);
+        for (int column = 0; column < COLUMNS; column++) {
+            for (Columns batch : batches) {
+                bit = pack(out, bit, column(batch, column), batch.size, widths[column]);
+            }
         }
         bit = pack(out, bit, newcomers, newcomers.length, NUMBER_BITS);
         pack(out, bit, Arrays.stream(erased).asLongStream().toArray(), erased.length, Integer.SIZE);
@@ -199,6 +217,10 @@ final class Block {
         for (int i = 0; i < count; i++) {
             values[i] = cell(columnAt, width, start + i);
         }
+    }
+
+    private static long[] column(Columns rows, int column) {
+        return new long[][] {rows.ids, rows.closed, rows.opened, rows.contacts, rows.backs}[column];
     }
 
     private static long signed(long zigzag) {

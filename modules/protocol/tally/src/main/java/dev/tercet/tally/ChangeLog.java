@@ -1,6 +1,7 @@
 package dev.tercet.tally;
 
 import dev.tercet.model.TercetException;
+import dev.tercet.model.offheap.Cells;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
@@ -10,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * appends.
  */
 final class ChangeLog implements AutoCloseable {
-    private static final String DRAFT = ".new";
+    static final String DRAFT = ".new";
 
     /** Whole files are dropped, so the log keeps up to a sixteenth more history than it must. */
     private static final int SEGMENTS_PER_HISTORY = 16;
@@ -48,6 +51,7 @@ final class ChangeLog implements AutoCloseable {
     private final Mutex writer;
     private final List<Segment> segments = new ArrayList<>();
     private final Deque<Stored> held = new ArrayDeque<>();
+    private final Deque<Cells> spareCells = new ArrayDeque<>();
     private long heldBytes;
     private Span span;
 
@@ -88,7 +92,7 @@ final class ChangeLog implements AutoCloseable {
                     return;
                 }
                 span = span.plus(new Stored(entry, segment, offset));
-                dueForShelf().ifPresent(page -> page.shelve(memory));
+                dueForShelf().ifPresent(page -> page.shelve(memory, spareCells));
                 offset += entry.bytes();
             }
         }
@@ -96,14 +100,10 @@ final class ChangeLog implements AutoCloseable {
 
     /** Removes all that lies after the epoch's entry, and makes the rest durable. Whole entries are set aside. */
     void cut(long epoch) {
-        Span scanned = span;
-        span = new Span(scanned.floor(), pageEntries);
-        for (Stored stored : scanned.between(scanned.floor(), epoch)) {
-            span = span.plus(stored);
-            dueForShelf().ifPresent(page -> page.shelve(memory));
-            stored.segment().bytes = stored.offset() + stored.entry().bytes();
-        }
-        scanned.pages().forEach(page -> page.discard(memory));
+        span.between(span.floor(), epoch)
+                .forEach(stored -> stored.segment().bytes =
+                        stored.offset() + stored.entry().bytes());
+        span = span.through(epoch);
         while (!segments.isEmpty() && segments.getLast().bytes == 0) {
             SetAside.end(disk, segments.getLast(), 0);
             drop(segments.removeLast());
@@ -142,7 +142,7 @@ final class ChangeLog implements AutoCloseable {
             write();
         }
         if (dueForShelf().isPresent()) {
-            writer.run(() -> dueForShelf().ifPresent(page -> scheduler.offload(() -> page.shelve(memory))));
+            writer.run(() -> dueForShelf().ifPresent(page -> scheduler.offload(() -> page.shelve(memory, spareCells))));
         }
     }
 
@@ -156,13 +156,17 @@ final class ChangeLog implements AutoCloseable {
     /** The header of a whole entry. Fails with CORRUPT unless that can be the next. */
     Entry next(byte[] bytes) {
         Entry entry = Entry.decode(bytes);
+        requireNext(entry, last -> entry.continues(last, bytes));
+        return entry;
+    }
+
+    private void requireNext(Entry entry, Predicate<Entry> continues) {
         boolean follows = span.all().isEmpty()
                 ? entry.previous() == span.floor()
-                : entry.continues(span.all().getLast().entry(), bytes);
+                : continues.test(span.all().getLast().entry());
         if (!follows) {
             throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow from " + folder);
         }
-        return entry;
     }
 
     /** It neither waits nor fails. */
@@ -170,13 +174,41 @@ final class ChangeLog implements AutoCloseable {
         Segment last = segments.isEmpty() ? null : segments.getLast();
         if (last == null
                 || last.bytes >= segmentBytes
-                || entry.epoch() - last.firstEpoch >= segmentEpochs && segments.size() < MANY_SEGMENTS) {
+                || (entry.epoch() - last.firstEpoch >= segmentEpochs && segments.size() < MANY_SEGMENTS)) {
             segments.add(new Segment(disk, folder, entry.epoch()));
         }
         Stored stored = new Stored(entry, segments.getLast(), segments.getLast().hold(bytes));
         held.add(stored);
         heldBytes += bytes.length;
         span = span.plus(stored);
+    }
+
+    /**
+     * Writes the next entry, which is too large to be held, and which {@link #add(Stored)} must then add. Fails with CORRUPT
+     * unless it can be the next. After DISK_FULL it may be called again.
+     */
+    Stored writeLarge(EntryBytes large) {
+        Entry entry = large.entry();
+        IntFunction<byte[]> checksumBefore = end -> large.bytes(end - Checksums.BYTES, Checksums.BYTES);
+        requireNext(entry, last -> scheduler.offload(() -> entry.continues(last, checksumBefore)));
+        makeRoom();
+        sync();
+        // It begins a file, so that no repair can replace that before it is added.
+        Segment segment = new Segment(disk, folder, entry.epoch());
+        try {
+            scheduler.offload(() -> segment.write(large));
+        } catch (TercetException e) {
+            scheduler.offload(() -> drop(segment));
+            throw e;
+        }
+        return new Stored(entry, segment, 0);
+    }
+
+    /** It neither waits nor fails. */
+    void add(Stored written) {
+        written.segment().bytes = written.entry().bytes();
+        segments.add(written.segment());
+        span = span.plus(written);
     }
 
     /** Writes the entries that are held. A file is synced before the next begins. After DISK_FULL it may be called again. */
@@ -211,19 +243,20 @@ final class ChangeLog implements AutoCloseable {
      * Replaces a pinned segment's file with one that has good copies of some damaged entries, and all the rest as it
      * was.
      *
-     * @param replacements by epoch
+     * @param replacements by epoch. Each appends its entry.
      */
-    void rewrite(Segment segment, Map<Long, byte[]> replacements) {
+    void rewrite(Segment segment, Map<Long, Consumer<Disk.File>> replacements) {
         writer.run(() -> rewrite(segment, writtenInNextSegment(segment.firstEpoch - 1), replacements));
     }
 
-    private void rewrite(Segment segment, List<Stored> entries, Map<Long, byte[]> replacements) {
+    private void rewrite(Segment segment, List<Stored> entries, Map<Long, Consumer<Disk.File>> replacements) {
         scheduler.offload(() -> {
             try (Disk.File draft = disk.open(segment.path + DRAFT)) {
                 draft.truncate(0);
                 for (Stored stored : entries) {
-                    byte[] bytes = Objects.requireNonNullElseGet(replacements.get(stored.epoch()), stored::asItLies);
-                    draft.append(bytes, 0, bytes.length);
+                    replacements
+                            .getOrDefault(stored.epoch(), stored::appendAsItLies)
+                            .accept(draft);
                 }
                 draft.sync();
                 disk.rename(segment.path + DRAFT, segment.path);
@@ -281,7 +314,7 @@ final class ChangeLog implements AutoCloseable {
             List<Headers> dropped = pages.subList(0, pages.size() - span.pages().size());
             scheduler.offload(() -> drop(oldest));
             if (!dropped.isEmpty()) {
-                writer.run(() -> scheduler.offload(() -> dropped.forEach(page -> page.release(memory))));
+                writer.run(() -> scheduler.offload(() -> dropped.forEach(page -> page.release(spareCells))));
             }
         }
     }

@@ -64,6 +64,10 @@ final class Copier {
 
     private boolean copyEntries(String node, long after) {
         others.entries(node, after, tail -> {
+            Optional<Entry> large = tail.large();
+            if (large.isPresent()) {
+                return others.fetch(large.get(), "tail", entry -> fullDisk.retry(() -> log.add(log.writeLarge(entry))));
+            }
             for (byte[] bytes : tail.entries()) {
                 fullDisk.retry(log::makeRoom);
                 log.add(log.next(bytes), bytes);

@@ -62,6 +62,15 @@ final class Donor {
         out.accept(new ReplicaCopy.Piece(new byte[0], ended));
     }
 
+    void sendBlocks(ReplicaCopy.AskBlocks ask, Consumer<ReplicaCopy.Piece> out) {
+        Consumer<byte[]> pieces = paced(ask.bytesPerMilli(), out);
+        Entry wanted = Entry.decode(ask.header());
+        if (!session.get().map(running -> running.sendBlocks(wanted, pieces)).orElse(false)) {
+            leftovers.sendBlocks(wanted, pieces);
+        }
+        out.accept(new ReplicaCopy.Piece(new byte[0], 0));
+    }
+
     void sendDayFile(ReplicaCopy.AskDayFile ask, Consumer<ReplicaCopy.Piece> out) {
         Consumer<byte[]> pieces = paced(ask.bytesPerMilli(), out);
         byte[] rows = running().dayFile(ask.file());

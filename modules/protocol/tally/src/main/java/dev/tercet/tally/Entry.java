@@ -3,6 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.model.Numbers;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * The header of all that one epoch changed in a tally. An epoch that changed nothing, and in which nobody left the
@@ -30,23 +31,36 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
         return new Entry(origin, origin, Counts.ZERO, 0, new int[0]);
     }
 
+    /** Stands for an entry without blocks, until {@link #with} has added them. */
+    static Entry following(Entry previous, long epoch, Counts global) {
+        int[] ends = new int[Table.SHARDS];
+        Arrays.fill(ends, HEADER_BYTES);
+        return new Entry(epoch, previous.epoch, global, previous.digest, ends);
+    }
+
+    /** The shards must come in order. */
+    Entry with(int shard, byte[] block) {
+        int[] later = ends.clone();
+        Arrays.fill(later, shard, Table.SHARDS, Math.addExact(start(shard), block.length));
+        return block.length == 0 ? this : new Entry(epoch, previous, global, mix(digest, block, block.length), later);
+    }
+
     static byte[] encode(long epoch, Entry previous, Counts global, byte[][] blocks) {
-        ByteBuffer header =
-                ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putLong(epoch).putLong(previous.epoch);
-        header.putLong(global.triangles()).putLong(global.edges());
-        long digest = previous.digest;
-        for (byte[] block : blocks) {
-            digest = block.length == 0 ? digest : mix(digest, block, block.length);
+        Entry entry = following(previous, epoch, global);
+        for (int shard = 0; shard < Table.SHARDS; shard++) {
+            entry = entry.with(shard, blocks[shard]);
         }
-        header.putLong(digest);
-        int end = HEADER_BYTES;
-        for (byte[] block : blocks) {
-            end += block.length;
-            header.putInt(end);
-        }
-        ByteBuffer out = ByteBuffer.allocate(end).put(Checksums.withChecksum(header.array()));
+        ByteBuffer out = ByteBuffer.allocate(entry.bytes()).put(entry.header());
         Arrays.stream(blocks).forEach(out::put);
         return out.array();
+    }
+
+    byte[] header() {
+        ByteBuffer out =
+                ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putLong(epoch).putLong(previous);
+        out.putLong(global.triangles()).putLong(global.edges()).putLong(digest);
+        Arrays.stream(ends).forEach(out::putInt);
+        return Checksums.withChecksum(out.array());
     }
 
     /** Needs only the header's bytes. */
@@ -68,9 +82,16 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
 
     /** Whether this entry, given whole, was made by a replica that had the same changes as this one until then. */
     boolean continues(Entry before, byte[] whole) {
+        return continues(before, end -> Arrays.copyOfRange(whole, end - Checksums.BYTES, end));
+    }
+
+    /** @param checksumBefore gives the last bytes of the block that ends there */
+    boolean continues(Entry before, IntFunction<byte[]> checksumBefore) {
         long expected = before.digest;
         for (int shard = 0; shard < Table.SHARDS; shard++) {
-            expected = ends[shard] == start(shard) ? expected : mix(expected, whole, ends[shard]);
+            expected = ends[shard] == start(shard)
+                    ? expected
+                    : mix(expected, checksumBefore.apply(ends[shard]), Checksums.BYTES);
         }
         return previous == before.epoch && digest == expected;
     }

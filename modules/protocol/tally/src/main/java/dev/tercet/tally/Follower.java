@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.feed.Bulk;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
 import dev.tercet.feed.Merge;
@@ -13,6 +14,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.TallyTuning;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
 
+    private final Platform platform;
     private final Scheduler scheduler;
     private final TallyTuning tuning;
     private final Counters counters;
@@ -48,6 +51,7 @@ final class Follower {
 
     Follower(Platform platform, Feeds feeds, OtherTallies others, Store store, Scope scope, LongConsumer onAdvance) {
         this.onAdvance = onAdvance;
+        this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().tally();
         this.counters = platform.counters();
@@ -80,8 +84,8 @@ final class Follower {
             if (followGraphs()) {
                 followsTwin = true;
                 twin.follow(tail -> {
-                    append(tail);
                     counters.increment(Counter.TALLY_TAKES);
+                    return append(tail);
                 });
                 followsTwin = false;
                 continue;
@@ -109,7 +113,7 @@ final class Follower {
     private boolean followGraphs() {
         long region = 1L << store.identity().part().duty();
         try (Merge merge = feeds.merge(scope, store.applied())) {
-            others.graphs().forEach(graph -> merge.add(FeedId.credits(graph), region));
+            others.graphs().forEach(graph -> merge.add(FeedId.credits(graph), region | Bulk.TAGS));
             while (!twin.isWorthFollowing()) {
                 Merge.Step step = merge.next(tuning.stepBytes, tuning.creditsLateMillis);
                 if (step.through() == store.applied()
@@ -120,33 +124,46 @@ final class Follower {
                     return true;
                 }
                 for (Merge.Epoch epoch : step.epochs()) {
-                    fullDisk.retry(() -> store.apply(epoch.epoch(), epoch.payloads()));
+                    fullDisk.retry(() -> apply(epoch));
                 }
                 reach(step.through());
             }
             return true;
         } catch (TercetException e) {
-            if (e.code() != ErrorCode.TRIMMED) {
+            if (e.code() != ErrorCode.TRIMMED && e.code() != ErrorCode.NOT_READY) {
                 throw e;
             }
             return false;
         }
     }
 
+    private void apply(Merge.Epoch epoch) {
+        List<Bulk.Note> notes = epoch.payloads().stream()
+                .flatMap(payload -> Bulk.Note.in(payload).stream())
+                .toList();
+        if (notes.isEmpty()) {
+            store.apply(epoch.epoch(), epoch.payloads());
+        } else {
+            BulkEpoch.apply(platform, feeds.bulk(), store, epoch, notes);
+        }
+    }
+
     private boolean catchUpFrom(String node) {
         long before = store.applied();
-        others.entries(node, store.lastEntryEpoch(), tail -> {
-            append(tail);
-            return true;
-        });
+        others.entries(node, store.lastEntryEpoch(), this::append);
         return store.applied() > before;
     }
 
-    private void append(ReplicaCopy.Tail tail) {
-        for (byte[] entry : tail.entries()) {
-            fullDisk.retry(() -> store.append(entry));
+    /** Returns false if a large entry could not be had. */
+    private boolean append(ReplicaCopy.Tail tail) {
+        Optional<Entry> large = tail.large();
+        if (large.isEmpty()) {
+            tail.entries().forEach(entry -> fullDisk.retry(() -> store.append(entry)));
+        } else if (!others.fetch(large.get(), "tail", entry -> fullDisk.retry(() -> store.append(entry)))) {
+            return false;
         }
         reach(tail.through());
+        return true;
     }
 
     private void reach(long epoch) {

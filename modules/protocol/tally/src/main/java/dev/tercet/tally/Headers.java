@@ -1,8 +1,10 @@
 package dev.tercet.tally;
 
 import dev.tercet.model.offheap.Cells;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A page of a {@link Span}: the headers of some entries in a row. A tally that runs ahead of a frozen T gains entries for
  * as long as that lasts, so its older pages are <i>shelved</i>: they leave the heap for a {@link Pool}, and so for the disk
- * if memory is short. Thread-safe.
+ * if memory is short. One thread at a time changes a page, and any may read it. So its cells are never freed, only used again.
  *
  * <pre>
  * header = epoch | previous | triangles | edges | digest | offset | the place of its segment | each shard's end (4 each)
@@ -45,28 +47,21 @@ final class Headers {
     }
 
     /** It must be full. Call it inside an offload. */
-    synchronized void shelve(Pool memory) {
+    void shelve(Pool memory, Deque<Cells> spare) {
         Stored[] entries = Objects.requireNonNull(onHeap);
-        shelved = memory.allocate((long) capacity * WORDS * Long.BYTES);
+        shelved = spare.isEmpty() ? memory.allocate((long) capacity * WORDS * Long.BYTES) : spare.pop();
         for (int index = 0; index < capacity; index++) {
             write((long) index * WORDS, entries[index]);
         }
         onHeap = null;
     }
 
-    /** Gives the pool its memory back. The headers return to the heap, for as long as an older span has the page. */
-    synchronized void release(Pool memory) {
+    /** Gives its cells up. The headers return to the heap, for as long as an older span has the page. */
+    void release(Deque<Cells> spare) {
         if (isShelved()) {
             onHeap = IntStream.range(0, capacity).mapToObj(this::read).toArray(Stored[]::new);
-            memory.free(shelved);
-        }
-    }
-
-    /** The same for a page that nobody will read again. */
-    synchronized void discard(Pool memory) {
-        if (isShelved()) {
-            onHeap = new Stored[0];
-            memory.free(shelved);
+            VarHandle.fullFence();
+            spare.push(shelved);
         }
     }
 
@@ -92,16 +87,18 @@ final class Headers {
         }
     }
 
-    private synchronized Stored read(int index) {
-        Stored[] released = onHeap;
-        if (released != null) {
-            return released[index];
-        }
+    private Stored read(int index) {
         long at = (long) index * WORDS;
         long[] fields = new long[FIELDS];
         Arrays.setAll(fields, field -> shelved.getLong(at + field));
         int[] ends = new int[Table.SHARDS];
         Arrays.setAll(ends, shard -> shelved.getInt(2 * (at + FIELDS) + shard));
+        // If the page has been released meanwhile, its cells may hold another's headers.
+        VarHandle.acquireFence();
+        Stored[] released = onHeap;
+        if (released != null) {
+            return released[index];
+        }
         Entry entry = new Entry(fields[0], fields[1], new Counts(fields[2], fields[3]), fields[4], ends);
         return new Stored(entry, segments.get((int) fields[6]), fields[5]);
     }

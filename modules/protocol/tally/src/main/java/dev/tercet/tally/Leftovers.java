@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,13 +30,15 @@ final class Leftovers {
     private final Disk disk;
     private final Identity identity;
     private final int copyBytes;
+    private final Predicate<Entry> isLarge;
     private final Mutex mutex;
     private final Map<String, Salvage> byPath = new TreeMap<>();
 
     /** By the epoch of the entry before. */
     private final Map<Long, Place<Entry>> entries = new TreeMap<>();
 
-    Leftovers(Platform platform, Identity identity) {
+    Leftovers(Platform platform, Identity identity, Predicate<Entry> isLarge) {
+        this.isLarge = isLarge;
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.identity = identity;
@@ -49,14 +53,20 @@ final class Leftovers {
                 false));
     }
 
-    /** The next few entries that follow the one at this epoch without a gap. */
+    /** The next few entries that follow the one at this epoch without a gap, as a {@link ReplicaCopy.Tail} has them. */
     List<byte[]> entriesAfter(long epoch) {
         return reading(() -> {
             List<byte[]> found = new ArrayList<>();
             long bytes = 0;
             for (Place<Entry> next = entries.get(epoch); next != null && bytes < copyBytes; ) {
+                Entry entry = next.piece.value();
+                if (isLarge.test(entry)) {
+                    return found.isEmpty() ? List.of(entry.header()) : found;
+                }
                 try (Disk.File file = disk.open(next.path)) {
-                    found.add(Salvage.readEntry(file, next.piece.offset()));
+                    byte[] whole = file.read(next.piece.offset(), entry.bytes());
+                    Entry.decode(whole).blocks(whole);
+                    found.add(whole);
                 } catch (TercetException damagedSince) {
                     byPath.remove(next.path);
                     break;
@@ -66,6 +76,21 @@ final class Leftovers {
             }
             return found;
         });
+    }
+
+    void sendBlocks(Entry wanted, Consumer<byte[]> out) {
+        Place<Entry> place = reading(() -> Optional.ofNullable(entries.get(wanted.previous()))
+                .filter(candidate -> candidate.piece.value().isSameAs(wanted))
+                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "that entry is not here")));
+        try (Disk.File file = scheduler.offload(() -> disk.open(place.path))) {
+            scheduler
+                    .offload(() -> EntryBytes.verifiedIn(file, place.piece.offset()))
+                    .pieces(copyBytes)
+                    .forEach(piece -> out.accept(scheduler.offload(piece)));
+        } catch (TercetException e) {
+            mutex.run(() -> byPath.remove(place.path));
+            throw e;
+        }
     }
 
     void send(Snapshot.Section section, Consumer<byte[]> out) {

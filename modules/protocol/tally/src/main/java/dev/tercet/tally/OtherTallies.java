@@ -7,6 +7,8 @@ import dev.tercet.cluster.From;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.TallyReport;
+import dev.tercet.feed.Bulk;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -34,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class OtherTallies {
     private static final Logger LOG = LoggerFactory.getLogger(OtherTallies.class);
 
+    private final Platform platform;
     private final Scheduler scheduler;
     private final ClusterState state;
     private final Peers peers;
@@ -52,6 +55,7 @@ final class OtherTallies {
             CopyThrottle throttle,
             Consumer<UnaryOperator<ClusterRecord>> editor,
             Identity identity) {
+        this.platform = platform;
         this.scheduler = platform.scheduler();
         this.state = state;
         this.peers = peers;
@@ -185,6 +189,47 @@ final class OtherTallies {
         } finally {
             burst.end();
         }
+    }
+
+    /** Whether it is sent in pieces. */
+    boolean isLarge(Entry entry) {
+        return entry.bytes() > platform.tuning().tally().largeEntryBytes
+                && state.record().format() >= Bulk.FORMAT;
+    }
+
+    /**
+     * Lends the receiver a large entry, verified, from the first replica that has it. Returns whether one had, and the
+     * disk had room.
+     *
+     * @param user see {@link Spool}
+     */
+    boolean fetch(Entry large, String user, Consumer<EntryBytes> receiver) {
+        for (String node : replicas()) {
+            try (Spool spool = new Spool(platform, identity, user)) {
+                if (attempt(node, () -> fill(spool, node, large)).orElse(false)) {
+                    receiver.accept(spool.as(large));
+                    return true;
+                }
+            } catch (TercetException e) {
+                if (e.code() != ErrorCode.DISK_FULL) {
+                    throw e;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean fill(Spool spool, String node, Entry large) {
+        boolean isWhole = pieces(
+                        node,
+                        ReplicaCopy.BLOCKS,
+                        pace -> new ReplicaCopy.AskBlocks(part, large.header(), pace),
+                        spool::append)
+                .isPresent();
+        if (isWhole) {
+            scheduler.offload(spool.as(large)::verify);
+        }
+        return isWhole;
     }
 
     /** Returns the epoch at which the section ended, or nothing if not all of it came. */

@@ -64,7 +64,7 @@ final class Replica implements HostedParts.Replica {
         this.others = others;
         this.scope = scope;
         this.sessions = sessions;
-        this.leftovers = new Leftovers(platform, identity);
+        this.leftovers = new Leftovers(platform, identity, others::isLarge);
         this.donor = new Donor(platform, identity, leftovers, () -> Optional.ofNullable(session));
         this.changedFiles = new Signal(scheduler);
     }

@@ -3,6 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,8 @@ final class ReplicaCopy {
     record AskToFollow(Part part, long after, long digest, long applied) {}
 
     /**
-     * The next entries. A tail without any ends the stream.
+     * The next entries. A tail without any ends the stream. A {@linkplain OtherTallies#isLarge large} entry comes alone, and
+     * as its header only.
      *
      * @param through there are no other entries through this epoch
      */
@@ -34,10 +36,19 @@ final class ReplicaCopy {
             return entries.stream().mapToLong(entry -> entry.length).sum();
         }
 
+        Optional<Entry> large() {
+            return entries.size() == 1 && entries.getFirst().length == Entry.HEADER_BYTES
+                    ? Optional.of(Entry.decode(entries.getFirst())).filter(entry -> entry.bytes() > Entry.HEADER_BYTES)
+                    : Optional.empty();
+        }
+
         static Tail of(List<byte[]> entries) {
             return new Tail(entries, Entry.decode(entries.getLast()).epoch());
         }
     }
+
+    /** The blocks of the entry with this header come in pieces, as a section does. */
+    record AskBlocks(Part part, byte[] header, long bytesPerMilli) {}
 
     /** @param bytesPerMilli the sender's pace, or 0 for none. A section cannot be asked for in bursts, since it cannot be resumed. */
     record AskSection(Part part, Snapshot.Section section, boolean isLive, long bytesPerMilli) {}
@@ -67,6 +78,7 @@ final class ReplicaCopy {
     static final Rpc<AskDays, DayOffer> DAY_OFFER = new Rpc<>("tally.day-offer", AskDays.class, DayOffer.class);
     static final Rpc<AskDayFile, Piece> DAY_FILE = new Rpc<>("tally.day-file", AskDayFile.class, Piece.class);
     static final Rpc<AskEntries, Tail> ENTRIES = new Rpc<>("tally.entries", AskEntries.class, Tail.class);
+    static final Rpc<AskBlocks, Piece> BLOCKS = new Rpc<>("tally.blocks", AskBlocks.class, Piece.class);
     static final Rpc<AskToFollow, Tail> FOLLOW = new Rpc<>("tally.follow", AskToFollow.class, Tail.class);
     static final Rpc<AskSection, Piece> SECTION = new Rpc<>("tally.section", AskSection.class, Piece.class);
     static final Rpc<Part, Inventories> INVENTORY = new Rpc<>("tally.inventory", Part.class, Inventories.class);

@@ -45,6 +45,12 @@ final class Rows {
                 : addLarge(new Large(closed, opened, contacts));
     }
 
+    /** The erased stay. */
+    void clear() {
+        size = 0;
+        large.clear();
+    }
+
     long closed(int amounts) {
         return amounts < 0 ? large.get(~amounts).closed : amounts >>> TRIANGLE_BITS + CONTACT_BITS;
     }

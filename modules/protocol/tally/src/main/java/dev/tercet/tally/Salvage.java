@@ -24,17 +24,9 @@ record Salvage(List<Piece<Entry>> entries, List<Piece<Snapshot.Section>> section
         return new Salvage(List.of(), find(file, 0, Frames.MAGIC, offset -> sectionAt(file, offset)));
     }
 
-    /** Fails with CORRUPT unless the entry is intact. */
-    static byte[] readEntry(Disk.File file, long offset) {
-        Entry entry = Entry.decode(file.read(offset, Entry.HEADER_BYTES));
-        byte[] bytes = file.read(offset, entry.bytes());
-        entry.blocks(bytes);
-        return bytes;
-    }
-
     private static Piece<Entry> entryAt(Disk.File file, long offset) {
-        byte[] bytes = readEntry(file, offset);
-        return new Piece<>(Entry.decode(bytes), offset, bytes.length);
+        Entry entry = EntryBytes.verifiedIn(file, offset).entry();
+        return new Piece<>(entry, offset, entry.bytes());
     }
 
     private static Piece<Snapshot.Section> sectionAt(Disk.File file, long offset) {

@@ -66,6 +66,17 @@ final class Segment implements AutoCloseable {
      * repair.
      */
     void write(long offset) {
+        byte[] entry = Objects.requireNonNull(held.get(offset));
+        endingAt(offset).append(entry, 0, entry.length);
+        held.remove(offset);
+    }
+
+    /** Begins the file with an entry that is too large to be held. {@link #bytes} is left to the caller. */
+    void write(EntryBytes large) {
+        large.appendTo(endingAt(0));
+    }
+
+    private Disk.File endingAt(long offset) {
         if (file == null) {
             open();
         }
@@ -75,9 +86,7 @@ final class Segment implements AutoCloseable {
         } else if (size < offset) {
             file().append(new byte[(int) (offset - size)], 0, (int) (offset - size));
         }
-        byte[] entry = Objects.requireNonNull(held.get(offset));
-        file().append(entry, 0, entry.length);
-        held.remove(offset);
+        return file();
     }
 
     /** It must be called again once a repaired file has taken this one's name. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -129,8 +130,17 @@ final class Session {
                 tableScrub.canRestart() ? store.durable() : identity.origin(),
                 follower.isStuck(),
                 store.table().residentBytes(),
-                store.log().span().fingerprints(identity.origin(), store.applied()),
+                fingerprints(),
                 follower.followsTwin());
+    }
+
+    /** None if headers that have spilled are damaged. The table is then about to be loaded again. */
+    private byte[] fingerprints() {
+        try {
+            return store.log().span().fingerprints(identity.origin(), store.applied());
+        } catch (TercetException damaged) {
+            return new byte[0];
+        }
     }
 
     TallyCalls.Global global(TallyCalls.AskGlobal ask) {
@@ -252,12 +262,18 @@ final class Session {
         return serve(
                 scope,
                 () -> store.log().reading(after, span -> {
-                    List<Stored> next = Stored.firstBytes(span.between(after, span.lastEpoch()), tuning.copyBytes);
+                    List<Stored> next = firstFew(span.between(after, span.lastEpoch()));
                     if (next.isEmpty() || next.getFirst().entry().previous() != after) {
                         return new ReplicaCopy.Tail(List.of(), after == span.lastEpoch() ? store.applied() : after);
                     }
+                    Function<Stored, Optional<byte[]>> sent =
+                            others.isLarge(next.getFirst().entry())
+                                    ? large -> Optional.of(large)
+                                            .filter(Stored::isIntact)
+                                            .map(_ -> large.entry().header())
+                                    : Stored::intact;
                     List<byte[]> intact = scheduler.offload(() -> next.stream()
-                            .map(Stored::intact)
+                            .map(sent)
                             .takeWhile(Optional::isPresent)
                             .flatMap(Optional::stream)
                             .toList());
@@ -271,6 +287,24 @@ final class Session {
                 }));
     }
 
+    /** A large one comes alone. */
+    private List<Stored> firstFew(List<Stored> entries) {
+        List<Stored> few = Stored.firstBytes(entries, tuning.copyBytes);
+        return few.size() > 1 && others.isLarge(few.getLast().entry()) ? few.subList(0, few.size() - 1) : few;
+    }
+
+    /** Returns false, before it sends any, unless the entry is here and intact. */
+    boolean sendBlocks(Entry wanted, Consumer<byte[]> out) {
+        return sending(() -> store.log().reading(wanted.previous(), span -> {
+            Stored stored = span.atOrBefore(wanted.epoch());
+            if (stored == null || !stored.entry().isSameAs(wanted) || !scheduler.offload(stored::isIntact)) {
+                return false;
+            }
+            stored.pieces(tuning.copyBytes).forEach(piece -> out.accept(scheduler.offload(piece)));
+            return true;
+        }));
+    }
+
     ReplicaCopy.History history(ReplicaCopy.AskHistory ask) {
         List<Interval> found = serve(scope, () -> store.intervals(ask.from(), ask.until()));
         return new ReplicaCopy.History(
@@ -279,15 +313,16 @@ final class Session {
 
     /** Returns the epoch at which the section ended. The store goes on applying meanwhile. */
     long sendSection(int shard, Consumer<byte[]> out) {
+        return sending(() -> store.log()
+                .reading(
+                        Long.MIN_VALUE,
+                        _ -> Snapshot.take(store, shard, scheduler, out).ended()));
+    }
+
+    private <T> T sending(Supplier<T> send) {
         // The caller is cancelled when the receiver goes away. Closing this scope then stops the sending task too.
         try (Scope sending = scope.child()) {
-            return serve(
-                    sending,
-                    () -> store.log()
-                            .reading(
-                                    Long.MIN_VALUE,
-                                    _ -> Snapshot.take(store, shard, scheduler, out)
-                                            .ended()));
+            return serve(sending, send);
         } finally {
             keepLogForCopy();
         }

@@ -2,7 +2,6 @@ package dev.tercet.tally;
 
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.LabelledDisk;
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,12 +28,14 @@ final class SetAside {
 
     /** Sets aside a copy of the end of a log's file, unless there is no whole entry in it. */
     static void end(Disk disk, Segment segment, long from) {
-        ByteArrayOutputStream entries = new ByteArrayOutputStream();
-        for (Salvage.Piece<Entry> piece : Salvage.ofLog(segment.file(), from).entries()) {
-            entries.writeBytes(Salvage.readEntry(segment.file(), piece.offset()));
-        }
-        if (entries.size() > 0) {
-            disk.replace(freePath(disk, segment.path), entries.toByteArray());
+        List<Salvage.Piece<Entry>> whole = Salvage.ofLog(segment.file(), from).entries();
+        if (!whole.isEmpty()) {
+            try (Disk.File draft = disk.open(segment.path + ChangeLog.DRAFT)) {
+                whole.forEach(piece -> EntryBytes.in(segment.file(), piece.offset(), piece.value())
+                        .appendTo(draft));
+                draft.sync();
+            }
+            file(disk, segment.path + ChangeLog.DRAFT, segment.path);
         }
     }
 

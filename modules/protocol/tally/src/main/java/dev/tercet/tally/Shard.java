@@ -44,6 +44,11 @@ final class Shard {
         return index.find(number);
     }
 
+    /** The same for each row. */
+    void findAll(Rows rows, long[] ids) {
+        index.findAll(rows.numbers, rows.size, ids);
+    }
+
     /** The first subscriber with this id to have any counts or changes after the epoch. Safe during a commit. */
     long owner(int id, long after) {
         long present = records.number(id);
@@ -64,7 +69,7 @@ final class Shard {
             return new byte[0];
         }
         int idsBefore = records.size();
-        index.findAll(credits.numbers, credits.size, columns.ids);
+        findAll(credits, columns.ids);
         long[] newcomers = giveIds(credits, columns.ids);
         int[] newIds = settle(newcomers);
         columns.sum(credits);
@@ -167,7 +172,7 @@ final class Shard {
     }
 
     /** Fills in the ids that are missing: the free ones, in the order of the numbers. Returns those numbers. */
-    private long[] giveIds(Rows credits, long[] ids) {
+    long[] giveIds(Rows credits, long[] ids) {
         int missing = 0;
         for (int row = 0; row < credits.size; row++) {
             missing += (int) (ids[row] >>> 63);

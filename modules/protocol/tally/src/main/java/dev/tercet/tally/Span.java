@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +121,20 @@ final class Span {
         int dropped = countThrough(epoch);
         List<Headers> kept = List.copyOf(pages.subList((skipped + dropped) / pageEntries, pages.size()));
         return new Span(kept, pageEntries, (skipped + dropped) % pageEntries, size - dropped, epoch);
+    }
+
+    /** Drops the entries after an epoch. The last page becomes a copy, so that more can be added. */
+    Span through(long epoch) {
+        int count = countThrough(epoch);
+        int fullPages = (skipped + count) / pageEntries;
+        List<Headers> kept = new ArrayList<>(pages.subList(0, fullPages));
+        if ((skipped + count) % pageEntries > 0) {
+            kept.add(new Headers(pageEntries));
+            IntStream.range(0, (skipped + count) % pageEntries)
+                    .forEach(index ->
+                            kept.getLast().set(index, pages.get(fullPages).get(index)));
+        }
+        return new Span(List.copyOf(kept), pageEntries, skipped, count, floor);
     }
 
     private Stored get(int index) {

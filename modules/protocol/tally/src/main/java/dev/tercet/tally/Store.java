@@ -164,27 +164,50 @@ final class Store implements AutoCloseable {
 
     /** Applies the next entry of another replica. After DISK_FULL it may be called again. */
     void append(byte[] bytes) {
-        Entry entry = log.next(bytes);
-        if (entry.epoch() <= applied) {
-            throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow " + identity.folder());
-        }
+        Entry entry = requireLater(log.next(bytes));
         change(entry.epoch(), () -> {
             table.commit(entry, entry.blocks(bytes));
             return bytes;
         });
     }
 
+    /** The same for an entry that is too large for the heap. It must have been verified. */
+    void append(EntryBytes large) {
+        Entry entry = requireLater(large.entry());
+        Stored written = log.writeLarge(large);
+        change(
+                entry.epoch(),
+                () -> {
+                    table.commit(large);
+                    return written;
+                },
+                log::add);
+    }
+
+    private Entry requireLater(Entry entry) {
+        if (entry.epoch() <= applied) {
+            throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow " + identity.folder());
+        }
+        return entry;
+    }
+
     /** @param work changes the table, and returns the epoch's entry if it has one */
     private void change(long epoch, Supplier<byte @Nullable []> work) {
         log.makeRoom();
-        tableWriter.run(() -> {
-            changing = true;
-            // Work that fails leaves the table half changed, so `changing` then stays set for good.
-            byte[] entry = scheduler.offload(work);
-            changing = false;
+        change(epoch, work, entry -> {
             if (entry != null) {
                 log.add(Entry.decode(entry), entry);
             }
+        });
+    }
+
+    private <T extends @Nullable Object> void change(long epoch, Supplier<T> work, Consumer<T> logResult) {
+        tableWriter.run(() -> {
+            changing = true;
+            // Work that fails leaves the table half changed, so `changing` then stays set for good.
+            T result = scheduler.offload(work);
+            changing = false;
+            logResult.accept(result);
             applied = epoch;
             tableBytes = table.bytes();
             waitingForChange.forEach(Runnable::run);
@@ -354,13 +377,10 @@ final class Store implements AutoCloseable {
     /** Returns the epoch of the last entry that is whole. */
     private long replay(List<Snapshot.Section> sections) {
         for (Stored stored : log.span().between(began(sections), lastEntryEpoch())) {
-            Block[] blocks;
-            try {
-                blocks = stored.read(0, Table.SHARDS);
-            } catch (TercetException torn) {
+            if (!stored.isIntact()) {
                 return stored.entry().previous();
             }
-            table.replay(stored.entry(), blocks, sections);
+            stored.forEachRun(blocks -> table.replay(stored.entry(), blocks, sections));
         }
         return lastEntryEpoch();
     }

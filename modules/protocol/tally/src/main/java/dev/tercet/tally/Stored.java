@@ -2,11 +2,12 @@ package dev.tercet.tally;
 
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /** An entry and its place in the log. Reading blocks, and is safe from any thread. */
-record Stored(Entry entry, Segment segment, long offset) {
+record Stored(Entry entry, Segment segment, long offset) implements EntryBytes {
     /** A read from the page cache takes about as long as decoding this much. */
     private static final int READ_COST_BYTES = 1 << 10;
 
@@ -27,9 +28,20 @@ record Stored(Entry entry, Segment segment, long offset) {
         return entry.epoch();
     }
 
-    /** The entry's bytes, damaged or not. Zeros if they cannot be read. */
-    byte[] asItLies() {
-        return readFrom(segment.file()).orElseGet(() -> new byte[entry.bytes()]);
+    @Override
+    public byte[] bytes(int from, int length) {
+        byte[] held = segment.held(offset);
+        return held != null
+                ? Arrays.copyOfRange(held, from, from + length)
+                : segment.file().read(offset + from, length);
+    }
+
+    /** Appends the entry's bytes, damaged or not. Those that cannot be read become zeros. */
+    void appendAsItLies(Disk.File draft) {
+        for (long from = 0; from < entry.bytes(); from += AT_ONCE) {
+            int length = (int) Math.min(AT_ONCE, entry.bytes() - from);
+            draft.append(readOrNone(from, length).orElseGet(() -> new byte[length]), 0, length);
+        }
     }
 
     /** Whether it is still only in memory. */
@@ -39,17 +51,26 @@ record Stored(Entry entry, Segment segment, long offset) {
 
     /** The whole entry, unless it is damaged. */
     Optional<byte[]> intact() {
-        return Optional.ofNullable(segment.held(offset)).or(() -> intactIn(segment.file()));
+        return Optional.ofNullable(segment.held(offset))
+                .or(() -> readOrNone(0, entry.bytes()).filter(this::isEncodedBy));
     }
 
-    /** The whole entry, if this handle of its segment has it intact. */
-    Optional<byte[]> intactIn(Disk.File file) {
-        return readFrom(file).filter(this::isEncodedBy);
+    boolean isIntact() {
+        return isHeld() || isIntactIn(segment.file());
     }
 
-    private Optional<byte[]> readFrom(Disk.File file) {
+    /** Whether this handle of its segment has it intact. */
+    boolean isIntactIn(Disk.File file) {
         try {
-            return Optional.of(file.read(offset, entry.bytes()));
+            return EntryBytes.verifiedIn(file, offset).entry().isSameAs(entry);
+        } catch (TercetException damaged) {
+            return false;
+        }
+    }
+
+    private Optional<byte[]> readOrNone(long from, int length) {
+        try {
+            return Optional.of(segment.file().read(offset + from, length));
         } catch (TercetException cutShortOrUnreadable) {
             return Optional.empty();
         }
@@ -70,16 +91,9 @@ record Stored(Entry entry, Segment segment, long offset) {
         return (long) READ_COST_BYTES + entry.start(shard + 1) - entry.start(shard);
     }
 
-    /** A shard that did not change has null. */
-    Block[] read(int firstShard, int shards) {
+    @Override
+    public Block[] read(int firstShard, int shards) {
         byte[] held = segment.held(offset);
-        if (held != null) {
-            return entry.blocks(held, 0, firstShard, shards);
-        }
-        int start = entry.start(firstShard);
-        int length = entry.start(firstShard + shards) - start;
-        return length == 0
-                ? new Block[shards]
-                : entry.blocks(segment.file().read(offset + start, length), start, firstShard, shards);
+        return held != null ? entry.blocks(held, 0, firstShard, shards) : EntryBytes.super.read(firstShard, shards);
     }
 }

@@ -1,7 +1,7 @@
 package dev.tercet.tally;
 
 import dev.tercet.model.CreditCodec;
-import dev.tercet.model.Numbers;
+import dev.tercet.model.TallyShards;
 import dev.tercet.model.Workers;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Entry}. {@link #commit} applies the entry of another replica, and {@link #replay} one from the log.
  */
 final class Table implements AutoCloseable {
-    static final int SHARDS = 16;
+    static final int SHARDS = TallyShards.COUNT;
 
     /** Neighbouring shards go to one thread, and are fetched from the log by one read. */
     static final int GROUP_SHARDS = 2;
@@ -54,9 +54,8 @@ final class Table implements AutoCloseable {
         Arrays.setAll(shards, shard -> new Shard(memoryByGroup.get(shard / GROUP_SHARDS), seed, SHARDS + shard));
     }
 
-    /** Shards need a hash that is independent of those that choose a subscriber's home and part. */
     static long shardSeed(Identity identity) {
-        return Numbers.hash(SHARDS, identity.seed());
+        return TallyShards.seedFor(identity.seed());
     }
 
     int shardOf(long number) {
@@ -64,7 +63,7 @@ final class Table implements AutoCloseable {
     }
 
     static int shardOf(long number, long seed) {
-        return (int) (Numbers.hash(number, seed) >>> (Long.SIZE - Integer.numberOfTrailingZeros(SHARDS)));
+        return TallyShards.of(number, seed);
     }
 
     Shard shard(int index) {
@@ -157,12 +156,21 @@ final class Table implements AutoCloseable {
 
     /** @param blocks as from {@link Entry#blocks} */
     void commit(Entry entry, Block[] blocks) {
+        commitBlocks(entry, blocks);
+        removeEmptied(entry.epoch());
+    }
+
+    void commit(EntryBytes large) {
+        large.forEachRun(blocks -> commitBlocks(large.entry(), blocks));
+        removeEmptied(large.entry().epoch());
+    }
+
+    private void commitBlocks(Entry entry, Block[] blocks) {
         forEachShard(entry.bytes(), shard -> {
             if (blocks[shard] != null) {
                 shards[shard].commit(entry.epoch(), blocks[shard]);
             }
         });
-        removeEmptied(entry.epoch());
     }
 
     /** Like {@link #commit}, but for a table that is being loaded from these sections. */

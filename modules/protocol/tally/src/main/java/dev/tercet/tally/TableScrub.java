@@ -108,14 +108,22 @@ final class TableScrub {
         if (!damaged.isEmpty()) {
             damaged.forEach(stored -> damagedEntries.add(stored.epoch()));
             onDamage.accept(segment.path + " has " + damaged.size() + " damaged entries");
-            Map<Long, byte[]> replacements = goodCopies(damaged);
-            if (!replacements.isEmpty()) {
-                store.log().rewrite(segment, replacements);
-                damagedEntries.removeAll(replacements.keySet());
-                counters.increment(Counter.TALLY_FILE_REPAIRS);
+            Map<Boolean, List<Stored>> byLargeness =
+                    damaged.stream().collect(Collectors.partitioningBy(stored -> others.isLarge(stored.entry())));
+            repair(segment, goodCopies(byLargeness.getOrDefault(false, List.of())));
+            for (Stored large : byLargeness.getOrDefault(true, List.of())) {
+                others.fetch(large.entry(), "repair", good -> repair(segment, Map.of(large.epoch(), good::appendTo)));
             }
         }
         return entries.getLast().epoch();
+    }
+
+    private void repair(Segment segment, Map<Long, Consumer<Disk.File>> replacements) {
+        if (!replacements.isEmpty()) {
+            store.log().rewrite(segment, replacements);
+            damagedEntries.removeAll(replacements.keySet());
+            counters.increment(Counter.TALLY_FILE_REPAIRS);
+        }
     }
 
     /** Opens the file afresh, as a restart would. The log's own handle would not notice a lost name or label. */
@@ -127,7 +135,7 @@ final class TableScrub {
             damaged.addAll(scheduler.offload(() -> {
                 try (Disk.File file = disk.open(segment.path)) {
                     return step.stream()
-                            .filter(stored -> stored.intactIn(file).isEmpty())
+                            .filter(stored -> !stored.isIntactIn(file))
                             .toList();
                 }
             }));
@@ -138,13 +146,13 @@ final class TableScrub {
     }
 
     /** By epoch. One call brings several entries, so a run of damaged ones does not cost a round trip each. */
-    private Map<Long, byte[]> goodCopies(List<Stored> damaged) {
+    private Map<Long, Consumer<Disk.File>> goodCopies(List<Stored> damaged) {
         Map<Long, Stored> wanted = damaged.stream().collect(Collectors.toMap(Stored::epoch, stored -> stored));
-        Map<Long, byte[]> found = new HashMap<>();
+        Map<Long, Consumer<Disk.File>> found = new HashMap<>();
         Consumer<byte[]> offer = bytes -> {
             Stored stored = wanted.get(Entry.decode(bytes).epoch());
             if (stored != null && stored.isEncodedBy(bytes)) {
-                found.put(stored.epoch(), bytes);
+                found.put(stored.epoch(), file -> file.append(bytes, 0, bytes.length));
             }
         };
         for (Stored stored : damaged) {

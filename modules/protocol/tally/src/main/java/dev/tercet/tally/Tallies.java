@@ -50,6 +50,7 @@ public final class Tallies {
         network.serveStream(ReplicaCopy.ENTRIES, (ask, out) -> donor(ask.part()).sendEntries(ask, out));
         network.serveStream(
                 ReplicaCopy.FOLLOW, (ask, out) -> session(ask.part()).lead(ask, out));
+        network.serveStream(ReplicaCopy.BLOCKS, (ask, out) -> donor(ask.part()).sendBlocks(ask, out));
         network.serveStream(ReplicaCopy.SECTION, (ask, out) -> donor(ask.part()).sendSection(ask, out));
         network.serve(ReplicaCopy.INVENTORY, part -> donor(part).inventories());
         network.serve(Digest.OF_TALLY, ask -> session(ask.part()).digest(ask.epoch()));

@@ -6,7 +6,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.TallyTuning;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The first replica of a tally at this site, as the second sees it. All replicas make the same entries, so the second takes
@@ -59,7 +59,7 @@ final class Twin {
     }
 
     /** Passes on the twin's entries, until it or the other site is late, the two differ, or the graph races. */
-    void follow(Consumer<ReplicaCopy.Tail> receiver) {
+    void follow(Predicate<ReplicaCopy.Tail> receiver) {
         boolean isStranded = !isWorthFollowing();
         others.twin()
                 .map(From::node)
@@ -67,10 +67,7 @@ final class Twin {
                         node, store.log().span().entryAt(store.applied()), store.applied(), patienceMillis, tail -> {
                             boolean isTaken =
                                     isStranded ? isAloneAtWatermark() : awaitConfirmation(node, tail.through());
-                            if (isTaken) {
-                                receiver.accept(tail);
-                            }
-                            return isTaken;
+                            return isTaken && receiver.test(tail);
                         }));
         leftMillis = scheduler.monotonicMillis();
     }

@@ -125,7 +125,9 @@ final class Window implements AutoCloseable {
     }
 
     private void apply(List<Stored> entries, Change change, int threads) {
-        Table.forEachGroup(Stored.bytes(entries), threads, first -> {
+        // Each thread holds its blocks of one entry.
+        boolean hasLarge = entries.stream().anyMatch(stored -> stored.entry().bytes() > 8 * EntryBytes.AT_ONCE);
+        Table.forEachGroup(Stored.bytes(entries), hasLarge ? 1 : threads, first -> {
             for (Stored stored : entries) {
                 Block[] blocks = stored.read(first, Table.GROUP_SHARDS);
                 for (int i = 0; i < blocks.length; i++) {

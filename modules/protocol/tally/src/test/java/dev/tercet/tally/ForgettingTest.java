@@ -171,7 +171,8 @@ class ForgettingTest {
     private boolean isNewcomerIn(String path, long number) {
         try (Disk.File file = machine.platform().disk().open(path)) {
             return Salvage.ofLog(file, 0).entries().stream()
-                    .flatMap(piece -> Arrays.stream(piece.value().blocks(Salvage.readEntry(file, piece.offset()))))
+                    .flatMap(piece -> Arrays.stream(
+                            EntryBytes.verifiedIn(file, piece.offset()).read(0, Table.SHARDS)))
                     .filter(Objects::nonNull)
                     .anyMatch(
                             block -> IntStream.range(0, block.newcomers()).anyMatch(i -> block.newcomer(i) == number));

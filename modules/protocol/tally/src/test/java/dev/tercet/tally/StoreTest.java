@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.feed.Bulk;
 import dev.tercet.model.Credits;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.RiceRows;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -69,6 +75,39 @@ class StoreTest {
             } catch (TercetException e) {
                 assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT);
             }
+        }
+    }
+
+    @Test
+    void creditsInBulkMakeTheSameEntries() {
+        List<List<String>> headers = Stream.of(false, true)
+                .map(inBulk -> {
+                    try (Run run = new Run(6, 300, 100).cramped(inBulk)) {
+                        run.machine.run(() -> IntStream.range(0, 150).forEach(_ -> run.applyNext()));
+                        return run.store.log().span().all().stream()
+                                .map(stored ->
+                                        HexFormat.of().formatHex(stored.entry().header()))
+                                .toList();
+                    }
+                })
+                .toList();
+
+        assertThat(headers.getFirst()).hasSizeGreaterThanOrEqualTo(150).isEqualTo(headers.getLast());
+    }
+
+    /** With this tuning, all but a few dozen headers are off the heap. */
+    @Property(tries = 4, seed = "1", shrinking = ShrinkingMode.OFF)
+    void aLongLogAndCreditsInBulkSurviveLossesOfPower(@ForAll long seed) {
+        try (Run run = new Run(seed, 50, 10).cramped(seed % 2 == 0)) {
+            for (int life = 0; life < 4; life++) {
+                run.work(50);
+                run.machine.losePowerAtWrite(1 + run.random.nextInt(100));
+                run.work(20);
+                run.machine.losePower();
+                run.boot();
+                assertThat(run.store.applied()).isGreaterThanOrEqualTo(run.durable);
+            }
+            run.machine.run(run::ask);
         }
     }
 
@@ -160,12 +199,15 @@ class StoreTest {
         final NaiveTally naive = new NaiveTally();
         final long[] numbers;
         final int rowsPerSlice;
+        Platform platform;
         Scheduler scheduler;
         Store store;
         Lookup lookup;
         Ranker ranker;
         long durable;
         int erasedPerEpoch;
+        boolean inBulk;
+        Tuning tuning = Tuning.SHIPPED;
 
         Run(long seed, int subscribers, int rowsPerSlice) {
             world = new World(seed, Topologies.of(2, 1));
@@ -178,15 +220,24 @@ class StoreTest {
             this.rowsPerSlice = rowsPerSlice;
         }
 
+        Run cramped(boolean bulk) {
+            tuning = Tuning.from(Draw.random(new Random(1), true));
+            inBulk = bulk;
+            erasedPerEpoch = 1;
+            boot();
+            return this;
+        }
+
         void boot() {
-            Platform p = machine.boot();
+            Platform p = machine.boot(tuning);
             if (store != null) {
                 store.table().close();
             }
             scheduler = p.scheduler();
             Platform sized = new Platform(
                     scheduler, p.scope(), p.network(), p.registry(), p.ledgers(), p.disk(), 3, 0, p.bytesSent());
-            store = OneTally.store(sized, IDENTITY);
+            platform = tuning == Tuning.SHIPPED ? sized : p;
+            store = OneTally.store(platform, IDENTITY);
             lookup = new Lookup(sized, new ReadBudget(sized), store);
             ranker = new Ranker(sized, new ReadBudget(sized), store);
             machine.run(store::recover);
@@ -239,11 +290,39 @@ class StoreTest {
             }
             var next = naive.after(store.applied()).firstEntry();
             scheduler.sleep(random.nextInt(10));
-            store.apply(
-                    next.getKey(),
-                    next.getValue().stream()
-                            .map(credits -> OneTally.encode(credits, naive.erasedIn(next.getKey())))
-                            .toList());
+            List<Long> erased = naive.erasedIn(next.getKey());
+            if (inBulk) {
+                applyInBulk(next.getKey(), next.getValue(), erased);
+            } else {
+                store.apply(
+                        next.getKey(),
+                        next.getValue().stream()
+                                .map(credits -> tuning == Tuning.SHIPPED
+                                        ? OneTally.encode(credits, erased)
+                                        : OneTally.sum(credits, erased))
+                                .toList());
+            }
+        }
+
+        /** The last credits come in a feed, and the others bring only their totals there. */
+        private void applyInBulk(long epoch, List<Credits> all, List<Long> erased) {
+            List<Credits> large = all.subList(0, all.size() - 1);
+            List<byte[]> feeds = Stream.concat(
+                            large.stream()
+                                    .map(some -> new Credits(some.triangles(), some.edges(), some.sign(), List.of())),
+                            Stream.of(all.getLast()))
+                    .map(credits -> OneTally.sum(credits, erased))
+                    .toList();
+            BulkEpoch.Source source =
+                    (shard, receiver) -> large.forEach(some -> some.forEach((number, closed, contacts) -> {
+                        if (store.table().shardOf(number) == shard) {
+                            RiceRows.Writer row = new RiceRows.Writer(0);
+                            row.row(number, Math.abs(closed), Math.abs(contacts));
+                            receiver.accept(new Bulk.Piece(
+                                    shard, some.sign(), row.finish().toArray()));
+                        }
+                    }));
+            new BulkEpoch(platform, store, epoch, feeds, source).apply();
         }
 
         /** Some gaps are about as long as a subscriber lingers, or as a back pointer reaches. */

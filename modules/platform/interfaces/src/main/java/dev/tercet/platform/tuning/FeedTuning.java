@@ -56,6 +56,15 @@ public final class FeedTuning extends DerivedSection {
     /** A smaller step would be mostly overhead. */
     public final long minStepBytes = shrink(64 << 10, 1_000);
 
+    /**
+     * A part that credits more subscribers than this in a half-epoch sends its rows <i>in bulk</i>, beside the feed. Up to
+     * here they take about 100 MB of heap on their way. All replicas must agree on it.
+     */
+    public final int mostCreditRows = shrink(1 << 22, 1_500);
+
+    /** Rows in bulk are stored and sent in pieces of this many, which is about 100 kB. */
+    public final int bulkPieceRows = shrink(1 << 15, 20);
+
     /** A chunk ends with the epoch that takes it past this size. */
     public final int chunkBytes = shrink(1 << 20, 1_000);
 

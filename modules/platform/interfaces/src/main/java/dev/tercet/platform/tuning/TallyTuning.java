@@ -56,6 +56,9 @@ public final class TallyTuning extends DerivedSection {
     /** The most that one replica sends to another in one message, so that even a slow link is never silent for long. */
     public final int copyBytes = shrink(256 << 10, 500);
 
+    /** A larger entry goes from replica to replica in pieces, and by way of the disk. */
+    public final int largeEntryBytes = shrink(4 << 20, 2_000);
+
     /** A copy asks this often for one piece before it is given up. With the pauses, that outlasts a reroute. */
     public final int copyAttempts = 4;
 
