@@ -76,7 +76,7 @@ final class GraphReplica implements HostedParts.Replica {
         int salt = Long.hashCode(
                 Numbers.hash(~(part.duty() << 16 | part.index()), state.record().seed()));
         this.creditFiles = new CreditFiles(platform, scope, folder + "/credits", salt);
-        this.credits = new CreditLog(platform, scope, state, creditFiles, store::noteDifference);
+        this.credits = new CreditLog(platform, scope, state, creditFiles, store::noteTwoResults);
         this.leader = new Leader(node, part, scope, store, credits);
         this.costKeeper = new CostKeeper(node, part, folder, leader.cost());
         this.race = new Race(platform, state, node.peers(), part);

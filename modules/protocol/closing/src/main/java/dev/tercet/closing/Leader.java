@@ -225,7 +225,7 @@ final class Leader {
     }
 
     private void computeFromPosition() {
-        Exchange.Owner owner = new Exchange.Owner(part, state.self(), store::position, store::noteDifference);
+        Exchange.Owner owner = new Exchange.Owner(part, state.self(), store::position, store::noteTwoResults);
         Exchange opened = new Exchange(platform, network, scope, owner, team);
         unserved.clear();
         exchange = opened;

@@ -19,6 +19,7 @@ final class Blockers {
     private final Peers peers;
     private final ClusterRecord record;
     private final boolean isDisputed;
+    private final boolean isSpoiled;
     private final boolean hasQuorum;
     private final long archived;
     private final Agreement agreement;
@@ -32,6 +33,7 @@ final class Blockers {
         this.peers = peers;
         this.record = state.record();
         this.isDisputed = state.progress().disputed();
+        this.isSpoiled = state.progress().spoiled();
         this.hasQuorum = state.hasQuorum();
         this.archived = state.progress().archived();
         this.agreement = new Agreement(state, peers);
@@ -80,6 +82,9 @@ final class Blockers {
         List<String> suspects = agreement.oddOnesOut();
         String detail = "tallies have disagreed, so nothing is answered"
                 + (suspects.isEmpty() ? "" : "; the odd ones out are on " + String.join(", ", suspects));
+        if (isSpoiled) {
+            return List.of(new Cause("alarm", "totals", detail + "; " + Spoilage.WHAT, Spoilage.REMEDY));
+        }
         String remedy =
                 "stop each node that is wrong, move its folders files/graphs and files/tallies elsewhere, and start it again;"
                         + " when the others agree, run `tercet end-dispute`";

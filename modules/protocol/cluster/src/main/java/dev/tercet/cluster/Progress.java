@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
 
@@ -12,9 +13,25 @@ import dev.tercet.platform.Registry;
  *     trimmed through it. It is never past T.
  * @param disputed two tallies have disagreed. Nobody can tell which was right, so nothing is answered and T stands
  *     still until an operator has stepped in, even if one of the two goes away.
+ * @param spoiled the dispute can never end, as {@link Spoilage} explains
  */
-public record Progress(long version, long watermark, long archived, boolean disputed, Schedule schedule) {
+public record Progress(
+        long version,
+        long watermark,
+        long archived,
+        boolean disputed,
+        Schedule schedule,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean spoiled) {
     public static final String KEY = "progress";
+
+    public Progress(long version, long watermark, long archived, boolean disputed, Schedule schedule) {
+        this(version, watermark, archived, disputed, schedule, false);
+    }
+
+    /** The one to publish after this. */
+    public Progress next(long nextWatermark, long nextArchived, boolean isDisputed, Schedule nextSchedule) {
+        return new Progress(version + 1, nextWatermark, nextArchived, isDisputed || spoiled, nextSchedule, spoiled);
+    }
 
     /** What holds before anything was published. */
     public static Progress initial(ClusterRecord record) {

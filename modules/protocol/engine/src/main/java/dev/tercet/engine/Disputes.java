@@ -6,6 +6,7 @@ import dev.tercet.cluster.Digest;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Spoilage;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Part;
@@ -48,10 +49,12 @@ final class Disputes {
             if (!present.disputed()) {
                 return;
             }
+            if (present.spoiled()) {
+                throw new TercetException(ErrorCode.CONFLICT, Spoilage.WHAT + "; " + Spoilage.REMEDY);
+            }
             requireAgreement(present.watermark());
             requireMatches();
-            Progress next = new Progress(
-                    present.version() + 1, present.watermark(), present.archived(), false, present.schedule());
+            Progress next = present.next(present.watermark(), present.archived(), false, present.schedule());
             if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
                 state.learn(next);
                 LOG.warn("An operator has ended the dispute between tallies");

@@ -133,8 +133,7 @@ final class Publisher {
         boolean isSame = watermark == present.watermark() && !isArchivedDue && disputed == present.disputed();
         return isSame && !horizon.isDue(present)
                 ? Optional.empty()
-                : Optional.of(
-                        new Progress(present.version() + 1, watermark, archived, disputed, horizon.next(present)));
+                : Optional.of(present.next(watermark, archived, disputed, horizon.next(present)));
     }
 
     /** How many reachable sites are more central than this one. */

@@ -1,8 +1,10 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.Progress;
 import dev.tercet.fakes.Machine;
@@ -139,6 +141,8 @@ class StandbyTest {
         }
 
         assertThat(isDisputed()).isTrue();
+        world.runFor(5_000);
+        assertThatThrownBy(() -> cluster.operate(Operations::endDispute)).hasMessageContaining("restore a backup");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Spoilage;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.feed.Patch;
@@ -312,8 +313,9 @@ public final class PartStore implements AutoCloseable {
         return ChangeCodec.decode(logged.payload(), shape.shards(), node.tuning.looseEntries);
     }
 
-    /** Makes the replica {@linkplain #disagrees disagree}, for a difference that somebody else has found. */
-    public void noteDifference(String what) {
+    /** For an epoch that was computed twice with different results. It opens a dispute that {@linkplain Spoilage cannot end}. */
+    public void noteTwoResults(String what) {
+        node.spoilage.record();
         if (opened != null) {
             opened.comparer.noteDifference(what);
         }
@@ -478,7 +480,7 @@ public final class PartStore implements AutoCloseable {
             // The log may be a copy of another site's wrong results. A halt would leave those to be answered.
             String what = "it has computed other changes than it had logged, after epoch " + after + " and through "
                     + through;
-            replica.comparer.noteDifference(what);
+            noteTwoResults(what);
             throw incomplete(replica, new IllegalStateException(what));
         }
         return true;

@@ -4,6 +4,7 @@ import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.Digest;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Spoilage;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.feed.Feeds;
 import dev.tercet.feed.Patch;
@@ -41,6 +42,7 @@ public final class Stores {
     final StoreTuning tuning;
     final MemoryShares memory;
     final Debt debt;
+    final Spoilage spoilage;
     final SpillRoom spillRoom;
     final Permits rewrites;
     final Permits copies;
@@ -58,6 +60,7 @@ public final class Stores {
         tuning = platform.tuning().store();
         memory = new MemoryShares(platform, this::tallyBytes, this::replicas);
         debt = new Debt(tuning.unsavedEntriesPerThread * platform.threads(), this::replicas);
+        spoilage = new Spoilage(platform, membership.state());
         spillRoom = new SpillRoom(this, platform, this::replicas);
         rewrites = new Permits(platform.scheduler(), Math.max(1, platform.threads() / tuning.threadsPerRewrite));
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
