@@ -2,15 +2,17 @@ package dev.tercet.ingest;
 
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Report;
+import dev.tercet.cluster.Usage;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.IngestTuning;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Decides which epochs a lane stamps batches into. An epoch with records costs every part some rounds of messages,
- * however few the records are, and an empty one costs none. So while T is late, stamps are <i>coarse</i>: the first
+ * however few the records are, and an empty one costs none. So while T is late or a team is busy, stamps are <i>coarse</i>: the first
  * epoch of each step stays open for the whole step, and the others stay empty. A backlog then comes in larger epochs, in
  * which each record is cheaper.
  *
@@ -22,7 +24,7 @@ final class Coarseness {
     private final Scheduler scheduler;
     private final IngestTuning tuning;
     private final Settings settings;
-    private long coarseUntilMillis;
+    private long coarseUntilMillis = Long.MIN_VALUE;
     private long records;
     private long recordsChangedMillis;
 
@@ -30,15 +32,32 @@ final class Coarseness {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
         this.settings = settings;
-        this.coarseUntilMillis = settings.parts() >= tuning.alwaysCoarseFromParts ? Long.MAX_VALUE : Long.MIN_VALUE;
         this.recordsChangedMillis = scheduler.monotonicMillis();
     }
 
     /** To be called several times a second, with T's age. */
     void observe(long lagMillis) {
         if (lagMillis > tuning.coarseFromMillis) {
-            coarseUntilMillis = Math.max(coarseUntilMillis, scheduler.monotonicMillis() + tuning.coarseForMillis);
+            coarsen();
         }
+    }
+
+    /**
+     * The same for the nodes of one site. A team's leaders are busy together, but for a twin that loses its race, so the
+     * median speaks for them. That follows all that makes an epoch dear: many parts, slow hosts and cold caches.
+     */
+    void observeSite(Stream<Usage> nodes) {
+        int[] percents = nodes.filter(usage -> !usage.stagePercents().isEmpty())
+                .mapToInt(Usage::busyPercent)
+                .sorted()
+                .toArray();
+        if (percents.length > 0 && percents[(percents.length - 1) / 2] > tuning.coarseFromBusyPercent) {
+            coarsen();
+        }
+    }
+
+    private void coarsen() {
+        coarseUntilMillis = scheduler.monotonicMillis() + tuning.coarseForMillis;
     }
 
     /** To be called several times a second, with the reports of all live nodes. */

@@ -11,6 +11,8 @@ import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Report;
+import dev.tercet.cluster.Usage;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.log.LogRecord;
 import dev.tercet.log.ReplicatedLog;
@@ -32,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +140,9 @@ final class Lane {
                 gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 coarseness.observe(peers.liveReports());
+                IntStream.range(0, state.record().sites())
+                        .mapToObj(this::usageAt)
+                        .forEach(coarseness::observeSite);
                 // The lane ends with the failure of any of its tasks.
                 Stream.of(permitted, confirming, keeping)
                         .filter(CompletableFuture::isDone)
@@ -480,6 +486,12 @@ final class Lane {
 
     private long archivedStamp() {
         return settings.stampOf(state.progress().archived());
+    }
+
+    private Stream<Usage> usageAt(int anySite) {
+        return peers.liveNodes(anySite).stream()
+                .flatMap(node -> peers.report(node).stream())
+                .map(Report::usage);
     }
 
     private boolean hasNewerLeader() {

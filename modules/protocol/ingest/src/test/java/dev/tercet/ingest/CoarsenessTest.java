@@ -2,15 +2,15 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.cluster.Usage;
 import dev.tercet.fakes.Topologies;
-import dev.tercet.fakes.World;
 import dev.tercet.model.Erasure;
-import dev.tercet.model.Settings;
+import dev.tercet.platform.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,11 +104,28 @@ class CoarsenessTest {
     }
 
     @Test
-    void stampsAreAlwaysCoarseWithManyParts() {
-        try (World world = new World(2, Topologies.of(2, 1)).bootAll()) {
-            Coarseness coarseness = new Coarseness(world.machine("a-1").platform(), Settings.DEFAULT.withParts(16, 1));
-            assertThat(LongStream.rangeClosed(8, 11).map(coarseness::sealable)).containsExactly(7L, 9L, 9L, 11L);
+    void stampsAreCoarseWhileMostLeadersOfOneSiteAreBusy() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.world.runFor(12_000);
+            reportBusy(cluster, "b-2", 40);
+            reportBusy(cluster, "b-1", 100);
+            assertThat(stamps(cluster)).anyMatch(stamp -> stamp % STEP_MILLIS != 0);
+
+            reportBusy(cluster, "b-2", 70);
+            assertThat(stamps(cluster)).allMatch(stamp -> stamp % STEP_MILLIS == 0);
+
+            reportBusy(cluster, "b-2", 40);
+            cluster.world.runFor(10_000);
+            assertThat(stamps(cluster)).anyMatch(stamp -> stamp % STEP_MILLIS != 0);
         }
+    }
+
+    private static void reportBusy(Cluster cluster, String node, int percent) {
+        List<Integer> percents = Stream.of(Stage.values())
+                .map(stage -> stage == Stage.IDLE ? 100 - percent : stage == Stage.COMPUTING ? percent : 0)
+                .toList();
+        cluster.nodes.get(node).membership().reporter().usage(() -> new Usage(percents, 0, 0));
+        cluster.world.runFor(2_000);
     }
 
     /** Each is also checked against the moment at which its batch was sent. */

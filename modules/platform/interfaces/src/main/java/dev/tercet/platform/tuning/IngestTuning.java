@@ -71,11 +71,11 @@ public final class IngestTuning extends DerivedSection {
     /** Once T is this old, lanes stamp only one epoch in each step. By then, moves have already given way. */
     public final long coarseFromMillis = deadlines.freshMillis / 6;
 
-    /** They go on doing so until T has been younger for this long. */
-    public final long coarseForMillis = deadlines.freshMillis * 2 / 3;
+    /** So they do once a team is busy for more than this share of its time, since it then works any delay off slowly. */
+    public final int coarseFromBusyPercent = 60;
 
-    /** With so many parts they always do, since each part writes to every other in every round. */
-    public final int alwaysCoarseFromParts = 16;
+    /** They go on doing so until neither has held for this long. */
+    public final long coarseForMillis = deadlines.freshMillis * 2 / 3;
 
     /** Once no lane has had a record for this long, each seals a whole step of epochs at a time. */
     public final long idleAfterMillis = shrink(2 * deadlines.freshMillis, 2_000);
