@@ -30,6 +30,7 @@ final class FakeScheduler implements Scheduler {
     private long monotonicOriginMillis;
     private final List<Runnable> missedWhilePaused = new ArrayList<>();
     int slowness = 1;
+    double processorLoad;
     private boolean alive = true;
     private boolean paused;
     private int pauses;
@@ -95,6 +96,11 @@ final class FakeScheduler implements Scheduler {
     @Override
     public long wakeDelayMicros() {
         return slowness * WAKE_DELAY_MICROS;
+    }
+
+    @Override
+    public double processorLoad() {
+        return processorLoad;
     }
 
     /** The work takes no time itself. Other tasks run both before and after it, as they would beside it. */

@@ -259,6 +259,13 @@ public final class Machine {
         }
     }
 
+    /** Its processors seem busy for that share of their time, until the next boot. No work takes longer for that. */
+    public void setProcessorLoad(double share) {
+        if (process != null) {
+            process.processorLoad = share;
+        }
+    }
+
     /** Takes effect at the next boot. */
     public void setMemoryBytes(long bytes) {
         memoryBytes = bytes;

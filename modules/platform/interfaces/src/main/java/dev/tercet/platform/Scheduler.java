@@ -71,6 +71,11 @@ public interface Scheduler {
         return 0;
     }
 
+    /** The share of the last moments in which the machine's processors were busy, whoever used them. */
+    default double processorLoad() {
+        return 0;
+    }
+
     /** Runs computation or disk I/O while other tasks go on. Cancellation waits for the work to end. */
     <T> T offload(Supplier<T> work);
 

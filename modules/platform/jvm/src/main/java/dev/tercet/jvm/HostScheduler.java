@@ -50,6 +50,7 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
             Thread.ofPlatform().daemon().name("work-", 0).factory());
     private final Semaphore offloads = new Semaphore(MAX_OFFLOADS, true);
     private final Alarms alarms = new Alarms();
+    private final ProcessorLoad processorLoad = new ProcessorLoad();
     private final RandomGenerator random = new Random();
     private final LongSupplier clockOffsetMillis;
     private final Runnable halt;
@@ -159,6 +160,11 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     @Override
     public long wakeDelayMicros() {
         return alarms.delayNanos() / 1_000;
+    }
+
+    @Override
+    public double processorLoad() {
+        return processorLoad.share();
     }
 
     /** Unlike the JDK's ways to wait, it makes no exception when it is interrupted. */

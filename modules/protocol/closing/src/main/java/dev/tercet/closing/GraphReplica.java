@@ -135,6 +135,10 @@ final class GraphReplica implements HostedParts.Replica {
         return leader;
     }
 
+    boolean racesFreelyFor(Part asked) {
+        return part.equals(asked) && race.isFree();
+    }
+
     GraphReport report() {
         return new GraphReport(
                 part,

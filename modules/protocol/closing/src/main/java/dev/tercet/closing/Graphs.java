@@ -8,6 +8,7 @@ import dev.tercet.feed.Bulk;
 import dev.tercet.feed.Feeds;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Stage;
 import dev.tercet.store.PartStore;
@@ -73,6 +74,11 @@ public final class Graphs {
                 .graphs(() -> replicas.all().stream().map(GraphReplica::report).toList());
         membership.reporter().usage(this::usage);
         replicas.start();
+    }
+
+    /** Whether this node's replica of the part {@linkplain Race#isFree races at no cost} to anybody. */
+    public boolean racesFreely(Part part) {
+        return replicas.all().stream().anyMatch(replica -> replica.racesFreelyFor(part));
     }
 
     private Usage usage() {

@@ -5,15 +5,18 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Part;
+import dev.tercet.model.Plan;
 import dev.tercet.platform.Backoff;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Decides whether a part's second replica at its duty's home should compute beside the first. The team then takes
@@ -21,11 +24,14 @@ import java.util.Queue;
  * processor time and its cache. So they race only
  *
  * <ul>
- *   <li>while most of the team's leaders have time to spare, at a site large enough to have a straggler, or
+ *   <li>while the machine has processors to spare, at a site large enough to have a straggler, or
  *   <li>while the other replica is much slower than its team mates, whose machines then have nothing better to do.
  * </ul>
  *
- * A team with less time to spare keeps its twins <i>warm</i>: they only follow, but in memory, and so can join at once.
+ * A replica that is <i>alone</i>, as the only one of a home duty on its machine, takes nobody's disk or cache. So it races
+ * however busy its team is. Any other also needs most of the team's leaders to have time to spare.
+ *
+ * <p>With less to spare, a twin stays <i>warm</i>: it only follows, but in memory, and so can join at once.
  * Each replica decides for itself, and a wrong guess cannot change a result (journal/racing.md).
  */
 final class Race {
@@ -35,8 +41,9 @@ final class Race {
     /**
      * @param faster what the part's faster leader did
      * @param usualOwn the share of its time in which the team's median leader worked itself
+     * @param load of this machine's processors
      */
-    private record Spell(Effort faster, double usualOwn) {}
+    private record Spell(Effort faster, double usualOwn, double load) {}
 
     private final Scheduler scheduler;
     private final ClosingTuning tuning;
@@ -48,8 +55,7 @@ final class Race {
 
     private final Queue<Spell> recent = new ArrayDeque<>();
 
-    private long loadedSinceMillis = Long.MAX_VALUE;
-    private boolean wasLate;
+    private boolean isAlone;
     private boolean staysWarm;
     private boolean hasTimeToSpare;
     private Optional<String> loadedTwin = Optional.empty();
@@ -77,16 +83,31 @@ final class Race {
     }
 
     boolean isWanted() {
-        Fitness fitness = peers.fitness(state.self());
         // A slow machine still helps a twin that is slower yet, as one is while its cache is cold.
         return isAllowed()
-                && (hasTimeToSpare && fitness == Fitness.FIT
-                        || scheduler.monotonicMillis() < helpsUntilMillis && fitness != Fitness.STOPPING);
+                && (hasTimeToSpare && isFit()
+                        || scheduler.monotonicMillis() < helpsUntilMillis
+                                && peers.fitness(state.self()) != Fitness.STOPPING);
     }
 
     /** Whether the replica should be hot, so that it could race. */
     boolean wantsItHot() {
-        return isWanted() || isAllowed() && staysWarm && peers.fitness(state.self()) == Fitness.FIT;
+        return isWanted() || isAllowed() && staysWarm && isFit();
+    }
+
+    /** Whether it costs nobody anything if this replica computes and loses, so that it has no reason to give way. */
+    boolean isFree() {
+        return isAllowed() && isAlone && hasTimeToSpare && isFit();
+    }
+
+    /** Slowness wanders from host to host, and a cache takes minutes to fill. So one that is alone stays while it can. */
+    private boolean isFit() {
+        Fitness fitness = peers.fitness(state.self());
+        return fitness == Fitness.FIT
+                || isAlone
+                        && fitness != Fitness.STOPPING
+                        && peers.report(state.self()).stream()
+                                .noneMatch(own -> own.pulse().shedsRoles());
     }
 
     /**
@@ -101,7 +122,8 @@ final class Race {
                     team.stream().filter(effort -> effort.part().equals(part)).toList();
             twins.stream()
                     .min(Comparator.comparingDouble(Effort::busy))
-                    .ifPresent(faster -> reviewSpareTime(new Spell(faster, usualOwn(team)), hasCache));
+                    .map(faster -> new Spell(faster, usualOwn(team), scheduler.processorLoad()))
+                    .ifPresent(spell -> reviewSpareTime(spell, hasCache));
             Optional<Effort> twin = twins.stream()
                     .filter(effort -> !effort.node().equals(state.self()))
                     .findFirst();
@@ -134,35 +156,36 @@ final class Race {
             return;
         }
         recent.remove();
-        double busy = recent.stream()
-                .mapToDouble(spell -> spell.faster.busy())
-                .average()
-                .orElseThrow();
-        double own = recent.stream().mapToDouble(Spell::usualOwn).average().orElseThrow();
-        long loaded =
-                recent.stream().map(Spell::faster).filter(this::isWorthRacing).count();
-        if (staysWarm && busy > tuning.overloadedShare && own > tuning.overworkedShare) {
+        List<Spell> loaded =
+                recent.stream().filter(spell -> isWorthRacing(spell.faster)).toList();
+        double busy = mean(recent, spell -> spell.faster.busy());
+        // A sudden load on cold machines is held up before it reaches the team, but the compiler fills their
+        // processors.
+        double load = mean(loaded, Spell::load);
+        isAlone = homeReplicas() == 1;
+        double own = isAlone ? 0 : mean(recent, Spell::usualOwn);
+        if (staysWarm && busy > tuning.overloadedShare && (load > tuning.fullLoad || own > tuning.overworkedShare)) {
             saving.fail();
         }
+        boolean couldRace =
+                load < tuning.spareLoad && own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
         // One burst of records wakes nobody, and one gap ends no race.
-        boolean isLoaded = loaded > (staysWarm ? 0 : recent.size() / 2);
-        boolean isSteady = isSteady(isLoaded);
-        boolean couldRace = own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
-        staysWarm = isLoaded
-                && (staysWarm || isSteady && (couldRace || busy < tuning.warmShare))
+        staysWarm = loaded.size() > (staysWarm ? 0 : recent.size() / 2)
+                && (staysWarm || couldRace || busy < tuning.warmShare && load < tuning.fullLoad)
                 && !saving.isWaiting()
                 && state.record().topology().nodeNames(state.site()).size() >= tuning.leastRacingNodes;
-        hasTimeToSpare = staysWarm && (hasTimeToSpare || couldRace);
+        hasTimeToSpare = staysWarm && (couldRace || hasTimeToSpare && load < tuning.fullLoad);
     }
 
-    /** A sudden load on cold machines is held up before it reaches the team, which then only seems to have time to spare. */
-    private boolean isSteady(boolean isLoaded) {
-        long now = scheduler.monotonicMillis();
-        long ageEpochs = state.record().settings().epochAt(scheduler.wallMillis())
-                - state.progress().watermark();
-        loadedSinceMillis = isLoaded ? Math.min(loadedSinceMillis, now) : Long.MAX_VALUE;
-        wasLate = isLoaded && (wasLate || ageEpochs > state.record().epochs(tuning.timelyMillis));
-        return isLoaded && now - loadedSinceMillis >= (wasLate ? tuning.roughStartMillis : tuning.smoothStartMillis);
+    private long homeReplicas() {
+        Plan plan = state.record().layout().plan();
+        return state.record().partsOf(state.self()).stream()
+                .filter(held -> plan.home(held.duty()) == state.site())
+                .count();
+    }
+
+    private static double mean(Collection<Spell> spells, ToDoubleFunction<Spell> figure) {
+        return spells.stream().mapToDouble(figure).average().orElse(0);
     }
 
     private boolean isWorthRacing(Effort effort) {

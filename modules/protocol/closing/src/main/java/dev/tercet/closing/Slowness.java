@@ -13,6 +13,7 @@ import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * Notices that this machine is <i>slow</i>, whether by its processors or its disk: it keeps losing a {@link Race} by
  * far. The twin has the same epochs to compute, so no part with a hub can mislead, and it has shown that it is faster
  * before it is left alone with them.
+ *
+ * <p>A race that is {@linkplain Race#isFree free} is not judged. Its loser holds nobody up, and would only lose its cache.
  *
  * <p>A machine that leads nothing shows no speed, so it tries again after a while.
  */
@@ -31,6 +34,7 @@ public final class Slowness {
     private final ClosingTuning tuning;
     private final ClusterState state;
     private final Peers peers;
+    private final Predicate<Part> racesFreely;
     private final Efforts efforts;
     private final Backoff verdict;
 
@@ -40,7 +44,8 @@ public final class Slowness {
     private final Map<Part, Integer> lostSpells = new HashMap<>();
     private final Map<Part, Long> trailedEpochs = new HashMap<>();
 
-    public Slowness(Platform platform, ClusterState state, Peers peers) {
+    public Slowness(Platform platform, ClusterState state, Peers peers, Predicate<Part> racesFreely) {
+        this.racesFreely = racesFreely;
         this.platform = platform;
         this.tuning = platform.tuning().closing();
         this.state = state;
@@ -84,6 +89,7 @@ public final class Slowness {
             coldUntilMillis.put(part, Long.MIN_VALUE);
             lostSpells.remove(part);
         } else if (isLost
+                && !racesFreely.test(part)
                 && platform.scheduler().monotonicMillis() >= coldUntilMillis.getOrDefault(part, Long.MAX_VALUE)
                 && lostSpells.merge(part, 1, Integer::sum) > tuning.slowSpells
                 && !verdict.isWaiting()) {

@@ -77,8 +77,9 @@ public final class Engine {
         lanes.listErasuresWith(erasures::addIfMissing);
         lanes.start();
         Stores stores = new Stores(platform, membership, feeds);
-        new Graphs(platform, membership, feeds, stores).start();
-        handover = new Handover(platform, membership);
+        Graphs graphs = new Graphs(platform, membership, feeds, stores);
+        graphs.start();
+        handover = new Handover(platform, membership, graphs);
         new GraphReads(platform, membership, stores::get).start();
         Tallies tallies =
                 new Tallies(platform, membership, feeds, new RecordEditor(platform, membership.state())::change);

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.closing.Graphs;
 import dev.tercet.closing.Slowness;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Fitness;
@@ -22,11 +23,11 @@ final class Handover {
     private final Slowness slowness;
     private boolean isStopping;
 
-    Handover(Platform platform, Membership membership) {
+    Handover(Platform platform, Membership membership, Graphs graphs) {
         this.platform = platform;
         this.state = membership.state();
         this.peers = membership.peers();
-        this.slowness = new Slowness(platform, state, peers);
+        this.slowness = new Slowness(platform, state, peers, graphs::racesFreely);
         platform.scope().spawn("slowness", slowness::run);
         membership.reporter().fitness(this::fitness);
     }

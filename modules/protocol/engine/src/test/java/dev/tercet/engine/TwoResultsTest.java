@@ -85,7 +85,8 @@ class TwoResultsTest {
                     R letter = stream.next(timeoutMillis);
                     var fields = Json.MAPPER.valueToTree(letter);
                     if (fields.get(0).isNull()
-                            || heard.add(List.of(listen.get("sender"), listen.get("receiver"), listen.get("node"), fields.get(0)))
+                            || heard.add(List.of(
+                                    listen.get("sender"), listen.get("receiver"), listen.get("node"), fields.get(0)))
                             || !isFaulty) {
                         return letter;
                     }

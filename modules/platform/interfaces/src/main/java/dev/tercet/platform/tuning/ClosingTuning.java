@@ -119,28 +119,25 @@ public final class ClosingTuning extends DerivedSection {
     /** So it does in a duty with fewer records than about 5,000 a second, as long as its team is mostly idle. */
     public final long leastRacedBytesPerS = shrink(40_000L, 1L);
 
-    /** Otherwise twins race once the median leader works for less than this share of its time, which the race may double. */
+    /** Otherwise a twin races once its machine's processors are busy for less than this share, which the race may double. */
+    public final double spareLoad = 0.45;
+
+    /** Beyond this share they are full. That ends a race, and a twin's warmth too if the team cannot keep up. */
+    public final double fullLoad = 0.85;
+
+    /** Where the race takes another leader's disk and cache, the median leader must also work for less than this share. */
     public final double spareShare = 0.35;
 
-    /** The same if the race takes cache that lookups need, since a leader may then take four times as long. */
+    /** The same if it takes cache that lookups need, since a leader may then take four times as long. */
     public final double spareShareWithoutCache = 0.15;
 
     /** Twins stay warm, which costs about a tenth more processor time, once the team is busy for less than this share. */
     public final double warmShare = 0.8;
 
-    /** Neither begins until the load has lasted this long. */
-    public final long smoothStartMillis = shrink(3_000, 0);
-
-    /** If T has been late meanwhile, they wait this long, by when the compiler has done most of its work. */
-    public final long roughStartMillis = shrink(30_000, 0);
-
-    /** For that purpose T is late beyond this age. */
-    public final long timelyMillis = deadlines.lateMillis / 2;
-
-    /** Both end when the team is busy for more than this share of its time. */
+    /** A team that is busy for more than this share of its time cannot keep up. */
     public final double overloadedShare = 0.93;
 
-    /** But only if the median leader works for more than this share. Otherwise the race is not what takes the time. */
+    /** A race beside another leader may be the cause if the median leader works for more than this share. */
     public final double overworkedShare = 0.45;
 
     /** These are measured over so many of the twins' spells, which outlast the backlog of a lane's failover. */
