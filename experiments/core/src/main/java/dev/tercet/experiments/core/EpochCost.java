@@ -32,6 +32,7 @@ import java.util.stream.IntStream;
  * {@code EpochCost FILE PARTS [layered] [regional]}: one thread takes a duty's parts through their epochs, in turn. It prints the processor time
  * and the garbage of each step for a record, and a hash of all credits, which no change of the pass may alter.
  * With {@code layered}, it rewrites the shards after two fifths of the stream, packs them after three, and measures the rest.
+ * With {@code late}, it measures only those last two fifths too, by when the code has been compiled.
  * With {@code regional}, the duty counts only one region's share of the triples, as in a cluster.
  */
 public final class EpochCost {
@@ -67,13 +68,18 @@ public final class EpochCost {
         EpochCost cost = new EpochCost(
                 Integer.parseInt(args[1]), List.of(args).contains("regional") ? regionalPlan() : CoreRate.PLAN);
         int fifth = List.of(args).contains("layered") ? recording.epochs() / 5 : 0;
+        int unmeasured = fifth > 0 || List.of(args).contains("late") ? 3 * (recording.epochs() / 5) : 0;
         for (int epoch = 1; epoch <= recording.epochs(); epoch++) {
             cost.close(HalfEpoch.arrivalsOf(epoch), cost.grouping.deal(recording.epoch(epoch - 1)));
             if (epoch == 2 * fifth || epoch == 3 * fifth) {
                 cost.mergeDeltas(epoch, epoch == 2 * fifth);
             }
+            if (epoch == unmeasured) {
+                cost.nanosAndBytes.clear();
+                cost.slowestNanos = 0;
+            }
         }
-        long records = recording.records() - 3L * fifth * Recording.EPOCH_RECORDS;
+        long records = recording.records() - (long) unmeasured * Recording.EPOCH_RECORDS;
         cost.nanosAndBytes.forEach((step, sums) ->
                 System.out.printf(Locale.ROOT, "%s %d ns %d B; ", step, sums[0] / records, sums[1] / records));
         long busyNanos =
@@ -100,8 +106,6 @@ public final class EpochCost {
                 shard.install(shard.pack(DATE).get());
             }
         }
-        nanosAndBytes.clear();
-        slowestNanos = 0;
     }
 
     private void close(HalfEpoch half, List<Edges> records) {

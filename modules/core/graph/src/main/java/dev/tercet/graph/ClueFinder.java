@@ -29,10 +29,15 @@ final class ClueFinder {
         looksLeft = looks;
     }
 
+    /** While it is, it needs all the contacts that an edge's ends share, whichever duty credits their triangles. */
+    boolean isLooking() {
+        return looksLeft > 0 && Dates.isLive(date);
+    }
+
     /** @param thirds the contacts that the two ends share, which it may sort */
     void look(Rows rows, int row, long nearEnd, long farEnd, LongList thirds) {
         int size = thirds.size;
-        if (looksLeft == 0 || !Dates.isLive(date) || size == 0 || size > Clue.MAX_TRIANGLES) {
+        if (!isLooking() || size == 0 || size > Clue.MAX_TRIANGLES) {
             return;
         }
         Arrays.sort(thirds.values, 0, size);

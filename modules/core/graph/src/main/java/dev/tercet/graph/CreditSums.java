@@ -77,8 +77,16 @@ final class CreditSums {
 
     /** One triangle for each. */
     void addClosed(LongList subscribers) {
-        for (int i = 0; i < subscribers.size; i++) {
-            enqueue(subscribers.values[i] << COUNT_BITS | 1);
+        long[] all = subscribers.values;
+        for (int from = 0, count; from < subscribers.size; from += count) {
+            count = Math.min(subscribers.size - from, waiting.length - waitingCount);
+            for (int i = 0, to = waitingCount; i < count; i++) {
+                waiting[to + i] = all[from + i] << COUNT_BITS | 1;
+            }
+            waitingCount += count;
+            if (waitingCount == waiting.length) {
+                addWaiting();
+            }
         }
     }
 

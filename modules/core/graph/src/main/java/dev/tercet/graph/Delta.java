@@ -125,7 +125,11 @@ final class Delta implements AutoCloseable {
     /** Flips the row's differences in an ascending list. */
     void overlay(long slot, LongList list, LongList scratch) {
         int body = size(slot) - tailSize(slot);
-        overlay(cell(slot, 0), body, list, scratch);
+        if (list.size == 0 && isLongAndOnlyAdds(slot)) {
+            appendAll(cell(slot, 0), body, list);
+        } else {
+            overlay(cell(slot, 0), body, list, scratch);
+        }
         overlay(cell(slot, body), tailSize(slot), list, scratch);
     }
 
@@ -197,19 +201,24 @@ final class Delta implements AutoCloseable {
 
     /** Appends the neighbours that the row adds or removes. One that is in both its body and its tail comes twice. */
     void appendFlipped(long slot, LongList list) {
-        if (size(slot) > Probe.SHORT_LIST && netChange(slot) == size(slot) && !isWide()) {
+        if (isLongAndOnlyAdds(slot)) {
             appendAll(cell(slot, 0), size(slot), list);
         } else {
             appendFlipped(cell(slot, 0), cellBytes, size(slot), list);
         }
     }
 
-    /** In a loop so plain that the compiler takes several cells at once. */
+    private boolean isLongAndOnlyAdds(long slot) {
+        return size(slot) > Probe.SHORT_LIST && netChange(slot) == size(slot) && !isWide();
+    }
+
+    /** It copies them first, since the compiler takes several cells at once only from an array. */
     private static void appendAll(long narrowCells, int count, LongList list) {
         list.reserve(count);
         long[] neighbours = list.values;
-        for (int i = 0, size = list.size; i < count; i++) {
-            neighbours[size + i] = neighbourAt(narrowCells + (long) Long.BYTES * i);
+        Raw.read(narrowCells, neighbours, list.size, count);
+        for (int i = list.size, end = i + count; i < end; i++) {
+            neighbours[i] &= Sharding.KEY_MASK;
         }
         list.size += count;
     }

@@ -89,6 +89,12 @@ public final class Duty {
         sums.addEdges(edges);
     }
 
+    /** @param onlyOwned whether the edge's triangles that other sites credit may be missed */
+    Sought soughtIn(RowSet row, long a, long b, boolean onlyOwned) {
+        int owned = apexHomes[homes.of(a) * Regions.MAX + homes.of(b)];
+        return new Sought(row, homes, onlyOwned && Integer.bitCount(owned) < homes.regions() ? owned : Homes.ANY);
+    }
+
     /** Credits those triangles of an edge whose triple this site owns, and leaves only their apexes in the list. */
     void creditTriangles(long a, long b, LongList apexes, CreditSums sums) {
         if (apexes.size == 0) {

@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one round's messages have for a strand, sorted by kind and then by entry. */
 final class Inbox {
@@ -81,16 +82,16 @@ final class Inbox {
     /** Sets the lists to the steady and the changing neighbours of an offer's far end. */
     void readRow(int offer, LongList steady, LongList changing) {
         steady.size = 0;
-        appendRow(offer, steady, changing);
+        appendRow(offer, null, steady, changing);
     }
 
-    /** The same, but it appends the steady ones. */
-    void appendRow(int offer, LongList steady, LongList changing) {
+    /** The same, but it appends the steady ones, or those of them that may be sought. */
+    void appendRow(int offer, @Nullable Sought sought, LongList steady, LongList changing) {
         Wire.Reader in = row(offer);
         long steadySize = in.field(Integer.BYTES);
         long changingSize = in.field(Integer.BYTES);
         changing.size = 0;
-        in.row(steadySize, steady);
+        in.row(steadySize, sought, steady);
         if (changingSize > 0) {
             in.list(changingSize, changing);
         }

@@ -1,5 +1,7 @@
 package dev.tercet.graph;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Credits the triangles of the edges that came with a row.
  *
@@ -17,6 +19,9 @@ final class Intersector {
     /** Making a set of one row costs about as much as reading this many of its numbers again for another offer. */
     private static final int NUMBERS_PER_SET = 32;
 
+    /** A longer far row is worth a set of its near row, by which it is sifted as it is unpacked. */
+    private static final int SHORT_FAR_ROW = 32;
+
     private static final int OFFERS_AT_ONCE = 64;
     private static final int NUMBERS_AT_ONCE = 1024;
 
@@ -33,7 +38,6 @@ final class Intersector {
     private final int[] rowOfPair = new int[RowPairs.MOST_PAIRS];
     private final long[] farEndOfPair = new long[RowPairs.MOST_PAIRS];
     private final LongList scratch = new LongList();
-    private final LongList nearNumbers = new LongList();
     private final LongList farRow = new LongList();
     private final int[] farRowStarts = new int[OFFERS_AT_ONCE + 1];
     private int changesFrom;
@@ -89,28 +93,22 @@ final class Intersector {
         }
         if (weight > Math.min(MAX_SET, NUMBERS_PER_SEARCH * searches)) {
             searchInPlace(inbox, row, nearEnd);
-        } else if (weight * (rows.to(row) - rows.from(row) - 1) <= NUMBERS_PER_SET && areShort(inbox, row)) {
+        } else if (arePairs(inbox, row, weight)) {
             for (int offer = rows.from(row); offer < rows.to(row); offer++) {
                 addPair(inbox, offer, row, nearEnd, degree);
             }
         } else {
-            nearNumbers.size = 0;
-            rows.appendLayers(row, nearNumbers);
-            if (nearNumbers.size != degree) {
-                // Some layer removes neighbours. Otherwise no merge is needed, since a set has no order.
-                rows.read(row, nearNumbers);
-            }
-            // The set of a shorter row stays in the processor's first cache, so sifting would not pay.
-            if (nearNumbers.size > Math.max(searches, group.grouping.longRow() / 4)) {
-                siftNearRow(inbox, row, (int) searches);
-            }
+            takeNearRow(inbox, row, degree, searches);
             matchInSet(inbox, row, nearEnd);
         }
     }
 
-    private boolean areShort(Inbox inbox, int row) {
+    private boolean arePairs(Inbox inbox, int row, long weight) {
+        if (weight * (rows.to(row) - rows.from(row) - 1) > NUMBERS_PER_SET) {
+            return false;
+        }
         for (int offer = rows.from(row); offer < rows.to(row); offer++) {
-            if (inbox.steadySize(offer) > group.grouping.longRow() / 2) {
+            if (inbox.steadySize(offer) > SHORT_FAR_ROW) {
                 return false;
             }
         }
@@ -119,7 +117,7 @@ final class Intersector {
 
     private void addPair(Inbox inbox, int offer, int row, long nearEnd, long degree) {
         long farEnd = inbox.offers.neighbour(offer);
-        appendFarRow(inbox, offer, nearEnd, pairs.firsts);
+        appendFarRow(inbox, offer, nearEnd, null, pairs.firsts);
         long endWithoutRepeats = pairs.seconds.size + degree;
         rows.appendLayers(row, pairs.seconds);
         for (int change = changesTo - 1; change >= changesFrom && changing.neighbour(change) > farEnd; change--) {
@@ -141,20 +139,37 @@ final class Intersector {
         });
     }
 
-    /** Drops most neighbours that no far row has. That takes a fifth as long as putting them into the set. */
-    private void siftNearRow(Inbox inbox, int row, int farNumbers) {
+    /** @param farNumbers about how many all its far rows have, or any count beyond its degree */
+    private void takeNearRow(Inbox inbox, int row, long degree, long farNumbers) {
+        LongList near = nearRow.begin();
+        int first = near.size;
+        rows.appendLayers(row, near);
+        if (near.size - first != degree) {
+            // Some layer removes neighbours. Otherwise no merge is needed, since a set has no order.
+            rows.read(row, scratch);
+            near.size = first;
+            near.addAll(scratch.values, 0, scratch.size);
+        }
+        // The set of a shorter row stays in the processor's first cache, so sifting would not pay.
+        if (degree > Math.max(2 * farNumbers, group.grouping.longRow() / 4)) {
+            fillSieve(inbox, row, (int) farNumbers);
+            sieve.sift(near, first);
+        }
+        nearRow.fill(changesTo - changesFrom);
+    }
+
+    /** With all the far rows. Few other neighbours of the near row then pass it. */
+    private void fillSieve(Inbox inbox, int row, int farNumbers) {
         sieve.clear(farNumbers);
         for (int offer = rows.from(row); offer < rows.to(row); offer++) {
             inbox.readRow(offer, farRow, scratch);
             sieve.addAll(farRow);
             sieve.addAll(scratch);
         }
-        sieve.sift(nearNumbers);
     }
 
     /** Takes the edges from the greatest far end down, and makes the near row's changes as it passes them. */
     private void matchInSet(Inbox inbox, int row, long nearEnd) {
-        nearRow.setTo(nearNumbers, changesTo - changesFrom);
         int unchanged = changesTo;
         for (int offer = rows.to(row) - 1; offer >= rows.from(row); offer--) {
             if ((offer - rows.from(row)) % OFFERS_AT_ONCE == OFFERS_AT_ONCE - 1) {
@@ -165,7 +180,8 @@ final class Intersector {
                 nearRow.flip(changing.neighbour(--unchanged));
             }
             farRow.size = 0;
-            appendFarRow(inbox, offer, nearEnd, farRow);
+            Sought sought = group.duty.soughtIn(nearRow, farEnd, nearEnd, !clues.isLooking());
+            appendFarRow(inbox, offer, nearEnd, sought, farRow);
             nearRow.keepPresent(farRow);
             credit(row, nearEnd, farEnd, farRow);
         }
@@ -204,11 +220,14 @@ final class Intersector {
         group.duty.creditTriangles(farEnd, nearEnd, shared, sums);
     }
 
-    /** As the edge sees it, in any order. */
-    private void appendFarRow(Inbox inbox, int offer, long nearEnd, LongList list) {
-        inbox.appendRow(offer, list, scratch);
+    /** As the edge sees it, in any order. Numbers that are not sought may be left out. */
+    private void appendFarRow(Inbox inbox, int offer, long nearEnd, @Nullable Sought sought, LongList list) {
+        inbox.appendRow(offer, sought, list, scratch);
         if (scratch.size > 0) {
             keepSeen(scratch, nearEnd);
+            if (sought != null) {
+                sought.nearRow().keepLikely(scratch, 0);
+            }
             list.addAll(scratch.values, 0, scratch.size);
         }
     }

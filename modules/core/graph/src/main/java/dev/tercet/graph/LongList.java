@@ -28,8 +28,13 @@ final class LongList {
 
     void reserve(int more) {
         if (size + more > values.length) {
-            values = Arrays.copyOf(values, Math.max(size + more, 2 * values.length));
+            grow(more);
         }
+    }
+
+    /** Apart from the check, so that the compiler finds that small enough to inline. */
+    private void grow(int more) {
+        values = Arrays.copyOf(values, Math.max(size + more, 2 * values.length));
     }
 
     long[] toArray() {

@@ -2,7 +2,6 @@ package dev.tercet.graph;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What one group of shards tells another in one round of a half-epoch. It follows from the graph, the records and the
@@ -41,6 +40,8 @@ public final class Message {
     static final int NUMBER_BYTES = 7;
     static final int ITEM_BYTES = 2 * NUMBER_BYTES + Integer.BYTES;
 
+    private static final int HEAD_BYTES = 22;
+
     final HalfEpoch half;
     final int round;
     final int sender;
@@ -75,16 +76,20 @@ public final class Message {
             int receiver,
             boolean needsRound,
             List<Wire.Writer> items,
-            List<Wire.Writer> rows) {
-        Message message = new Message(new Wire.Writer(32)
+            List<Cargo> rows) {
+        int itemBytes = items.stream().mapToInt(Wire.Writer::size).sum();
+        int rowBytes = rows.stream().mapToInt(Cargo::size).sum();
+        Wire.Writer out = new Wire.Writer(HEAD_BYTES + itemBytes + rowBytes + Wire.PADDING)
                 .field(Wire.VERSION, 1)
                 .field(half.position(), Long.BYTES)
                 .field(round, Integer.BYTES)
                 .field(sender, Short.BYTES)
                 .field(receiver, Short.BYTES)
                 .field(needsRound ? 1 : 0, 1)
-                .field(items.stream().mapToInt(Wire.Writer::size).sum() / ITEM_BYTES, Integer.BYTES)
-                .seal(Stream.concat(items.stream(), rows.stream()).toArray(Wire.Writer[]::new)));
+                .field(itemBytes / ITEM_BYTES, Integer.BYTES);
+        items.forEach(share -> out.append(share, 0, share.size()));
+        rows.forEach(share -> share.appendTo(out));
+        Message message = new Message(out.seal());
         for (int share = 0, item = 0, rowsBefore = 0; share < items.size(); share++) {
             int end = item + items.get(share).size() / ITEM_BYTES;
             for (item = share == 0 ? end : item; item < end; item++) {

@@ -7,11 +7,22 @@ import java.util.List;
 final class Outbox {
     private static final int MAX_WEIGHT = 1 << 30;
 
+    /** A crate that has so many bytes takes no further row. One array for all would be copied each time that it grew. */
+    private static final int FULL_CRATE_BYTES = 96 << 10;
+
+    private static final int CRATE_BYTES = 128 << 10;
+
     private final ShardGroup group;
     private final Wire.Writer[] items;
-    private final Wire.Writer[] rows;
-    /** The row that is being shipped, packed once however many groups get it. */
-    private final Wire.Writer row = new Wire.Writer(0);
+    private final Cargo[] rows;
+
+    /** The round's rows, each packed once however many groups get it. Later rounds fill the same crates. */
+    private final List<Wire.Writer> crates = new ArrayList<>(List.of(new Wire.Writer(0)));
+
+    /** The row that is being shipped is the last in this crate, and starts at this byte. */
+    private int crate;
+
+    private int rowStart;
 
     private final int[] rowOffsets;
     private final int[] rowSerials;
@@ -25,13 +36,10 @@ final class Outbox {
         shareRoundAmong(strands);
         int groups = group.grouping.groups();
         items = new Wire.Writer[groups];
-        rows = new Wire.Writer[groups];
+        rows = new Cargo[groups];
         rowOffsets = new int[groups];
         rowSerials = new int[groups];
-        for (int receiver = 0; receiver < groups; receiver++) {
-            items[receiver] = new Wire.Writer(0);
-            rows[receiver] = new Wire.Writer(0);
-        }
+        clear();
     }
 
     /** From now on, it has the room of one of so many strands. */
@@ -79,9 +87,16 @@ final class Outbox {
     /** Sets the row that later calls {@link #ship}: the neighbours that stay, and a range of those that change. */
     void pack(LongList steady, long[] changing, int from, int to) {
         serial++;
-        row.clear();
+        if (crates.get(crate).size() >= FULL_CRATE_BYTES && ++crate == crates.size()) {
+            crates.add(new Wire.Writer(CRATE_BYTES));
+        }
+        Wire.Writer row = crates.get(crate);
+        rowStart = row.size();
         row.field(steady.size, Integer.BYTES).field(to - from, Integer.BYTES);
-        row.row(steady).list(changing, from, to);
+        row.row(steady);
+        if (to > from) {
+            row.list(changing, from, to);
+        }
     }
 
     /** A row travels to a group once, for all of its edges there. */
@@ -89,7 +104,7 @@ final class Outbox {
         if (rowSerials[receiver] != serial) {
             rowSerials[receiver] = serial;
             rowOffsets[receiver] = rows[receiver].size();
-            rows[receiver].append(row);
+            rows[receiver].add(crates.get(crate), rowStart);
         }
         add(receiver, nearKey, farEnd, rowOffsets[receiver]);
         full |= (long) (rows[receiver].size() + items[receiver].size()) * rows.length >= roundBytes;
@@ -118,8 +133,10 @@ final class Outbox {
         for (int receiver = 0; receiver < items.length; receiver++) {
             // The first round has most of the items, and their room would stay taken for the whole pass.
             items[receiver] = new Wire.Writer(0);
-            rows[receiver].clear();
+            rows[receiver] = new Cargo();
         }
+        crates.forEach(Wire.Writer::clear);
+        crate = 0;
         full = false;
         needsRound = false;
     }

@@ -11,13 +11,10 @@ final class Probe {
     /** When one list is this many times as long as the other, searching it beats walking it. */
     private static final int SEARCH_RATIO = 8;
 
-    private static final int MAX_SEARCHES = 128;
-
-    /** A search takes its last steps in cells that lie in so few cache lines that they are all fetched at once. */
-    private static final int LAST_STEPS = 5;
+    private static final int SHORT_STEPS = 5;
 
     /** Such a list is searched at once, so it should have been fetched. */
-    static final int SHORT_LIST = 1 << LAST_STEPS;
+    static final int SHORT_LIST = 1 << SHORT_STEPS;
 
     private static final int PIECE = 1024;
 
@@ -29,14 +26,7 @@ final class Probe {
     final RunReader runs = new RunReader();
     final DateColumn.Reader dates = new DateColumn.Reader();
 
-    private final long[] searchStarts = new long[MAX_SEARCHES];
-    private final int[] searchCellBytes = new int[MAX_SEARCHES];
-    private final int[] searchLengths = new int[MAX_SEARCHES];
-    private final int[] searchIndexes = new int[MAX_SEARCHES];
-    private final int[] unfinished = new int[MAX_SEARCHES];
-    private final Prefetch prefetch = new Prefetch();
-    private int searches;
-    private int longSearches;
+    private final Bisections searches = new Bisections();
     private byte[] marks = {};
 
     void clearMarks() {
@@ -76,49 +66,30 @@ final class Probe {
     private void searchShort(long cells, int cellBytes, int length, int index) {
         long asked = numbers.values[index];
         long cell = cells;
-        for (int step = 0, left = length; step < LAST_STEPS; step++, left -= left >>> 1) {
-            cell = halfOf(cell, cellBytes, left, asked);
+        for (int step = 0, left = length; step < SHORT_STEPS; step++, left -= left >>> 1) {
+            cell = Bisections.advance(cell, (long) cellBytes * (left >>> 1), asked);
         }
-        marks[index] ^= (byte) ((Delta.neighbourAt(cell) ^ asked) - 1 >>> 63 & Delta.flipAt(cell));
+        marks[index] ^= Bisections.oneIfFlips(cell, asked);
     }
 
     private void searchLater(long address, int cellBytes, int length, int from, int to) {
-        if (to - from > MAX_SEARCHES) {
-            // A piece of one hub's slice meets only a stretch of another's.
-            int start = Delta.lowerBound(address, cellBytes, length, numbers.values[from]);
-            int end = Delta.lowerBound(address, cellBytes, length, numbers.values[to - 1] + 1);
-            if ((long) SEARCH_RATIO * (to - from) > end - start) {
-                walk(address + (long) cellBytes * start, cellBytes, end - start, from, to);
-                return;
-            }
+        if (to - from > Bisections.MOST && walkIfDense(address, cellBytes, length, from, to)) {
+            return;
+        }
+        if (cellBytes != searches.cellBytes) {
+            finishSearches();
+            searches.cellBytes = cellBytes;
         }
         for (int index = from; index < to; index++) {
-            searchStarts[searches] = address;
-            searchCellBytes[searches] = cellBytes;
-            searchLengths[searches] = length;
-            searchIndexes[searches] = index;
-            unfinished[longSearches++] = searches;
-            if (++searches == MAX_SEARCHES) {
+            searches.add(address, length, index);
+            if (searches.isFull()) {
                 finishSearches();
             }
         }
     }
 
-    /** Bisects all the lists in step, and without branches, so that their cache misses overlap. */
     void finishSearches() {
-        while (longSearches > 0) {
-            prefetchMiddles();
-            halveLongSearches();
-        }
-        for (int search = 0; search < searches; search++) {
-            long start = searchStarts[search];
-            prefetch.add(start, start + (long) searchCellBytes[search] * searchLengths[search]);
-        }
-        prefetch.run();
-        for (int search = 0; search < searches; search++) {
-            searchShort(searchStarts[search], searchCellBytes[search], searchLengths[search], searchIndexes[search]);
-        }
-        searches = 0;
+        searches.finish(numbers.values, marks);
     }
 
     /** Flips those in a range of the numbers that are also in a range of an ascending list. */
@@ -150,37 +121,15 @@ final class Probe {
         }
     }
 
-    /** A step of the search is too long a loop for the processor to overlap many of its misses. */
-    private void prefetchMiddles() {
-        for (int i = 0; i < longSearches; i++) {
-            int search = unfinished[i];
-            prefetch.add(searchStarts[search] + (long) searchCellBytes[search] * (searchLengths[search] >>> 1));
+    /** A piece of one hub's slice meets only a stretch of another's. Returns false if bisecting costs less. */
+    private boolean walkIfDense(long address, int cellBytes, int length, int from, int to) {
+        int start = Delta.lowerBound(address, cellBytes, length, numbers.values[from]);
+        int end = Delta.lowerBound(address, cellBytes, length, numbers.values[to - 1] + 1);
+        boolean isDense = (long) SEARCH_RATIO * (to - from) > end - start;
+        if (isDense) {
+            walk(address + (long) cellBytes * start, cellBytes, end - start, from, to);
         }
-        prefetch.run();
-    }
-
-    private void halveLongSearches() {
-        int kept = 0;
-        for (int i = 0; i < longSearches; i++) {
-            int search = unfinished[i];
-            int length = searchLengths[search];
-            long asked = numbers.values[searchIndexes[search]];
-            searchStarts[search] = halfOf(searchStarts[search], searchCellBytes[search], length, asked);
-            searchLengths[search] = length - (length >>> 1);
-            unfinished[kept] = search;
-            kept += oneIfLong(searchLengths[search]);
-        }
-        longSearches = kept;
-    }
-
-    /** Where that half of some cells starts which could have the number. */
-    private static long halfOf(long cells, int cellBytes, int length, long number) {
-        long step = (long) cellBytes * (length >>> 1);
-        return cells + (step & Delta.neighbourAt(cells + step) - number - 1 >> 63);
-    }
-
-    private static int oneIfLong(int length) {
-        return SHORT_LIST - length >>> 31;
+        return isDense;
     }
 
     /** Copies the list a piece at a time, so that the heap never holds a hub's slice. */

@@ -39,6 +39,10 @@ final class Raw {
         MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, into, 0, bytes);
     }
 
+    static void read(long address, long[] into, int from, int words) {
+        MemorySegment.copy(ALL, WORD, address, into, from, words);
+    }
+
     static void write(byte[] from, long address, int bytes) {
         MemorySegment.copy(from, 0, ALL, ValueLayout.JAVA_BYTE, address, bytes);
     }

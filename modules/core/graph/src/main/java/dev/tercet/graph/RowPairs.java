@@ -62,7 +62,9 @@ final class RowPairs {
     void intersect(Visitor visitor) {
         spreadTags(firsts);
         spreadTags(seconds);
-        set.setTo(firsts, 0);
+        set.begin().addAll(firsts.values, 0, firsts.size);
+        set.fill(0);
+        set.keepLikely(seconds, 0);
         set.keepPresent(seconds);
         for (int i = 0; i < seconds.size; ) {
             int pair = pairOf(seconds.values[i]);
@@ -82,9 +84,10 @@ final class RowPairs {
     /** From each row's first number to its others. */
     private static void spreadTags(LongList list) {
         long[] numbers = list.values;
-        for (int i = 0, pair = 0, end = list.size; i < end; i++) {
-            pair = Math.max(pair, pairOf(numbers[i]));
-            numbers[i] |= (long) pair << RowSet.FREE_BITS_FROM;
+        long tag = 0;
+        for (int i = 0, end = list.size; i < end; i++) {
+            tag = Math.max(tag, numbers[i] & ~NUMBER_MASK);
+            numbers[i] |= tag;
         }
     }
 

@@ -18,17 +18,16 @@ final class RowSet {
     private static final int SPARSE_CELLS = 1 << 13;
     private static final int MAX_BASE = 1 << 30;
 
-    private final long multiplier;
+    /** Under an unlucky one, a block of numbers crowds into a few cells. So each row gets another. */
+    private long multiplier;
+
     /** Place 0 is no number. */
     private final LongList numbers = new LongList();
     /** A number's place plus the base. Raising the base frees all cells at once. */
-    private int[] cells = {};
+    private int[] cells = {0};
 
     /** By place: what the number's cell held before. */
     private int[] earlier = {};
-
-    /** The first cell of each number of a list, and then the indexes of those whose cells are taken. */
-    private int[] scratch = {};
 
     private int base;
     private int shift;
@@ -37,27 +36,43 @@ final class RowSet {
         this.multiplier = multiplier;
     }
 
-    /** @param moreFlips how many numbers may be flipped later */
-    void setTo(LongList row, int moreFlips) {
-        int most = row.size + moreFlips + 1;
-        int length = Integer.highestOneBit(Math.max(16 * most, Math.min(SPARSE_CELLS, 128 * most)));
+    /** Empties the set, and returns the list to which its next row is to be appended, in any order. */
+    LongList begin() {
         base += numbers.size;
+        numbers.size = 1;
+        return numbers;
+    }
+
+    /**
+     * Takes in what has been appended.
+     *
+     * @param moreFlips how many numbers may be flipped later
+     */
+    void fill(int moreFlips) {
+        int most = numbers.size + moreFlips;
+        int length = Integer.highestOneBit(Math.max(16 * most, Math.min(SPARSE_CELLS, 128 * most)));
         if (length > cells.length) {
             cells = new int[length];
         } else if (base > MAX_BASE) {
             Arrays.fill(cells, 0);
             base = 0;
         }
-        shift = Long.numberOfLeadingZeros(length - 1);
-        numbers.size = 1;
-        numbers.reserve(most);
-        numbers.addAll(row.values, 0, row.size);
         if (most > earlier.length) {
             earlier = new int[2 * most];
         }
-        int[] firstCells = firstCells(numbers);
-        for (int place = 1, end = numbers.size; place < end; place++) {
-            link(place, firstCells[place]);
+        shift = Long.numberOfLeadingZeros(length - 1);
+        multiplier *= GOLDEN_RATIO;
+        linkAll();
+    }
+
+    private void linkAll() {
+        long[] all = numbers.values;
+        int[] heads = cells;
+        int[] links = earlier;
+        for (int place = 1, end = numbers.size, first = base; place < end; place++) {
+            int cell = firstCell(all[place]);
+            links[place] = heads[cell];
+            heads[cell] = first + place;
         }
     }
 
@@ -67,17 +82,35 @@ final class RowSet {
             numbers.values[place] ^= GONE;
         } else {
             numbers.add(number);
-            link(numbers.size - 1, firstCell(number));
+            earlier[numbers.size - 1] = cells[firstCell(number)];
+            cells[firstCell(number)] = base + numbers.size - 1;
         }
     }
 
-    /** Drops those of the list's numbers that are not in the set. */
-    void keepPresent(LongList list) {
+    /** 1 for all numbers of the set, and for about a tenth of the others. Otherwise 0. */
+    int oneIfLikely(long number) {
+        return base - cells[firstCell(number)] >>> 31;
+    }
+
+    /** Drops the list's numbers from this one on that are not {@linkplain #oneIfLikely likely}. */
+    void keepLikely(LongList list, int from) {
         long[] asked = list.values;
+        int kept = from;
+        for (int i = from, end = list.size; i < end; i++) {
+            long number = asked[i];
+            asked[kept] = number;
+            kept += oneIfLikely(number);
+        }
+        list.size = kept;
+    }
+
+    /** Drops those of the list's numbers that are not in the set. They must all be likely. */
+    void keepPresent(LongList likely) {
+        long[] asked = likely.values;
         long[] held = numbers.values;
         int kept = 0;
-        for (int i = 0, size = keepTaken(firstCells(list), list.size); i < size; i++) {
-            long number = asked[scratch[i]];
+        for (int i = 0, end = likely.size; i < end; i++) {
+            long number = asked[i];
             int place = cells[firstCell(number)] - base;
             long difference = held[place] ^ number;
             // Negative only if it differs and the chain goes on: one rare branch instead of two common ones.
@@ -87,36 +120,7 @@ final class RowSet {
             asked[kept] = number;
             kept += (int) (difference - 1 >>> 63);
         }
-        list.size = kept;
-    }
-
-    /** In a loop of its own, so that the compiler hashes several numbers at once. */
-    private int[] firstCells(LongList list) {
-        if (list.size > scratch.length) {
-            scratch = new int[list.values.length];
-        }
-        long[] all = list.values;
-        int[] firstCells = scratch;
-        for (int i = 0, size = list.size; i < size; i++) {
-            firstCells[i] = firstCell(all[i]);
-        }
-        return firstCells;
-    }
-
-    /** Replaces some cells by the indexes of those that are taken, and says how many they are. */
-    private int keepTaken(int[] some, int size) {
-        int kept = 0;
-        for (int i = 0; i < size; i++) {
-            int held = cells[some[i]];
-            some[kept] = i;
-            kept += base - held >>> 31;
-        }
-        return kept;
-    }
-
-    private void link(int place, int cell) {
-        earlier[place] = cells[cell];
-        cells[cell] = base + place;
+        likely.size = kept;
     }
 
     /** The number's place, or 0. */
@@ -128,9 +132,8 @@ final class RowSet {
         return Math.max(place, 0);
     }
 
-    /** It mixes twice. After one product, a block of numbers lies in a few long runs if the multiplier is unlucky. */
+    /** The mask changes nothing, but spares a check of the index. */
     int firstCell(long number) {
-        long product = number * multiplier;
-        return (int) ((product ^ product >>> Integer.SIZE) * GOLDEN_RATIO >>> shift);
+        return (int) (number * multiplier >>> shift) & cells.length - 1;
     }
 }

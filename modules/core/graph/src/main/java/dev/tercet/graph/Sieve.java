@@ -30,15 +30,15 @@ final class Sieve {
         }
     }
 
-    /** Drops most of the list's numbers that were not added. */
-    void sift(LongList list) {
+    /** Drops most of the list's numbers from this one on that were not added. */
+    void sift(LongList list, int from) {
         long[] numbers = list.values;
-        int kept = 0;
-        for (int i = 0; i < list.size; i++) {
+        int kept = from;
+        for (int i = from, end = list.size; i < end; i++) {
             long number = numbers[i];
             int bit = bitOf(number);
             numbers[kept] = number;
-            kept += (int) (words[bit >>> 6] >>> bit) & 1;
+            kept += (int) (words[bit >>> 6 & words.length - 1] >>> bit) & 1;
         }
         list.size = kept;
     }

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of messages and changes, in little-endian order. It has no checksum, since the log or feed that carries
@@ -154,8 +155,11 @@ final class Wire {
             size += Integer.BYTES * count;
         }
 
-        Writer append(Writer other) {
-            return bytes(other.bytes, other.size);
+        Writer append(Writer other, int from, int to) {
+            reserve(to - from);
+            System.arraycopy(other.bytes, from, bytes, size, to - from);
+            size += to - from;
+            return this;
         }
 
         Writer bytes(byte[] more, int length) {
@@ -165,26 +169,21 @@ final class Wire {
             return this;
         }
 
-        /** This writer's bytes, then those of the others, and then the padding. */
-        byte[] seal(Writer... others) {
-            int length = size;
-            for (Writer other : others) {
-                length += other.size;
-            }
-            byte[] sealed = new byte[length + PADDING];
-            System.arraycopy(bytes, 0, sealed, 0, size);
-            int at = size;
-            for (Writer other : others) {
-                System.arraycopy(other.bytes, 0, sealed, at, other.size);
-                at += other.size;
-            }
-            return sealed;
+        /** The last call. Returns the bytes and the padding, with no copy if the capacity was just that. */
+        byte[] seal() {
+            field(0, PADDING);
+            return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
         }
 
         private void reserve(int more) {
             if (size + more > bytes.length) {
-                bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+                grow(more);
             }
+        }
+
+        /** Apart from the check, so that the compiler finds that small enough to inline. */
+        private void grow(int more) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
         }
 
         private static long gap(long previous, long number) {
@@ -278,32 +277,69 @@ final class Wire {
 
         /** Appends a row of this length. */
         void row(long length, LongList list) {
-            if (length < LEAST_BLOCK) {
-                list(length, list);
-                return;
-            }
-            long size = list.size + length;
-            while (list.size < size) {
-                list(field(Integer.BYTES), list);
-                long inBlock = field(Integer.BYTES);
-                if (inBlock > 0) {
-                    block(field(Message.NUMBER_BYTES), inBlock, list);
-                }
-            }
-            Corrupt.unless(list.size == size, "a row is longer than it says");
+            row(length, null, list);
         }
 
-        private void block(long first, long length, LongList list) {
+        /** @param sought if it is given, all numbers that are appended are {@linkplain RowSet#oneIfLikely likely} in its row */
+        void row(long length, @Nullable Sought sought, LongList list) {
+            if (length < LEAST_BLOCK) {
+                list(length, sought, list);
+                return;
+            }
+            long left = length;
+            while (left > 0) {
+                long inList = field(Integer.BYTES);
+                if (inList > 0) {
+                    list(inList, sought, list);
+                }
+                long inBlock = field(Integer.BYTES);
+                if (inBlock > 0) {
+                    block(field(Message.NUMBER_BYTES), inBlock, sought, list);
+                }
+                left -= inList + inBlock;
+            }
+            Corrupt.unless(left == 0, "a row is longer than it says");
+        }
+
+        private void list(long length, @Nullable Sought sought, LongList list) {
+            int from = list.size;
+            list(length, list);
+            if (sought != null) {
+                sought.nearRow().keepLikely(list, from);
+            }
+        }
+
+        private void block(long first, long length, @Nullable Sought sought, LongList list) {
             Corrupt.unless(Integer.BYTES * length <= end - at, "a message is cut short");
             int count = (int) length;
             list.reserve(count);
+            if (sought == null) {
+                wholeBlock(first, count, list);
+            } else if (sought.mayLieBetween(first, first + (int) INT.get(bytes, at + Integer.BYTES * (count - 1)))) {
+                siftedBlock(first, count, sought.nearRow(), list);
+            }
+            at += Integer.BYTES * count;
+        }
+
+        private void wholeBlock(long first, int count, LongList list) {
             byte[] in = bytes;
             long[] numbers = list.values;
             for (int i = 0, from = at, to = list.size; i < count; i++) {
                 numbers[to + i] = first + (int) INT.get(in, from + Integer.BYTES * i);
             }
             list.size += count;
-            at += Integer.BYTES * count;
+        }
+
+        private void siftedBlock(long first, int count, RowSet set, LongList list) {
+            byte[] in = bytes;
+            long[] numbers = list.values;
+            int size = list.size;
+            for (int from = at, end = at + Integer.BYTES * count; from < end; from += Integer.BYTES) {
+                long number = first + (int) INT.get(in, from);
+                numbers[size] = number;
+                size += set.oneIfLikely(number);
+            }
+            list.size = size;
         }
 
         private static long step(long gap) {

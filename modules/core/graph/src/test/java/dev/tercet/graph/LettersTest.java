@@ -36,7 +36,8 @@ class LettersTest {
         if (Value.of(age, date) != Value.NONE) {
             item(items, Value.of(age, date), Message.VALUE);
         }
-        Wire.Writer rows = new Wire.Writer(64).list(new long[] {inRow}, 0, 1);
+        Cargo rows = new Cargo();
+        rows.add(new Wire.Writer(64).list(new long[] {inRow}, 0, 1), 0);
         return Message.of(HalfEpoch.arrivalsOf(5), 1, 0, 1, false, List.of(items), List.of(rows))
                 .encode();
     }

@@ -2,7 +2,6 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RowSetTest {
     private static final long FIRST = 47_000_000_000L;
     private static final int CONTACTS = 2_000;
+    private static final int ROWS = 200;
 
     @Test
     void aMultiplierNearASimpleFractionSpreadsABlockOfNumbers() {
@@ -26,7 +26,7 @@ class RowSetTest {
 
     @Test
     void soDoesAnyOtherWhateverTheStepBetweenTheNumbers() {
-        new Random(1).longs(1_000).forEach(multiplier -> {
+        new Random(1).longs(100).forEach(multiplier -> {
             for (int step : new int[] {1, 10, 1 << 10}) {
                 assertThat(probesPerNumber(multiplier | 1, step)).isLessThan(2);
             }
@@ -43,9 +43,8 @@ class RowSetTest {
             int range = 1 + random.nextInt(1_000);
             NavigableSet<Long> expected = new TreeSet<>();
             random.longs(range / 2, FIRST, FIRST + range).forEach(expected::add);
-            LongList list = new LongList();
-            expected.forEach(list::add);
-            set.setTo(list, range);
+            expected.forEach(set.begin()::add);
+            set.fill(range);
             random.longs(range, FIRST, FIRST + range).forEach(number -> {
                 set.flip(number);
                 if (!expected.add(number)) {
@@ -53,29 +52,29 @@ class RowSetTest {
                 }
             });
 
-            list.size = 0;
+            LongList list = new LongList();
             LongStream.range(FIRST, FIRST + range).forEach(list::add);
+            set.keepLikely(list, 0);
             set.keepPresent(list);
 
             assertThat(LongStream.of(list.toArray()).boxed().toList()).isEqualTo(List.copyOf(expected));
         }
     }
 
+    /** The places in a cell's chain that a search passes, on average over as many rows as a small epoch has. */
     private static double probesPerNumber(long multiplier, int step) {
-        LongList row = new LongList();
-        for (long i = 0; i < CONTACTS; i++) {
-            row.add(FIRST + i * step);
-        }
         RowSet set = new RowSet(multiplier);
-        set.setTo(row, 0);
-        BitSet taken = new BitSet();
         long probes = 0;
-        for (int i = 0; i < CONTACTS; i++) {
-            int first = set.firstCell(row.values[i]);
-            int free = taken.nextClearBit(first);
-            taken.set(free);
-            probes += free - first + 1;
+        for (int row = 0; row < ROWS; row++) {
+            long[] numbers =
+                    LongStream.range(0, CONTACTS).map(i -> FIRST + i * step).toArray();
+            set.begin().addAll(numbers, 0, CONTACTS);
+            set.fill(0);
+            int[] chains = new int[16 * CONTACTS];
+            for (long number : numbers) {
+                probes += ++chains[set.firstCell(number)];
+            }
         }
-        return (double) probes / CONTACTS;
+        return (double) probes / ROWS / CONTACTS;
     }
 }

@@ -10,6 +10,9 @@ import java.util.List;
  * of numbers of each length, and a table mostly gives the region of a number's range in one step.
  */
 public final class Homes {
+    /** As a set of regions, with a bit for each. */
+    public static final int ANY = -1;
+
     /** These two stand in the place of a region. */
     private static final int NO_PREFIX = Regions.MAX;
 
@@ -64,15 +67,14 @@ public final class Homes {
     }
 
     public int of(long number) {
-        // The compiler moves this into the rare branch. Written there it would stay a call, and slow the callers'
-        // loops.
-        int byHash = (int) (((Numbers.hash(number, seed + 2) >>> 32) * regions) >>> 32);
         int region = byBucket(number);
-        if (region >= NO_PREFIX) {
-            region = region == SEVERAL ? byRange(number) : region;
-            return region == NO_PREFIX ? byHash : region;
-        }
-        return region;
+        return region < NO_PREFIX ? region : byRangeOrHash(number, region);
+    }
+
+    /** A bit for each region that may have a number in this range. */
+    public int between(long first, long last) {
+        int range = rangeOf(first);
+        return last <= lastOfRange[range] && regionOfRange[range] != NO_PREFIX ? 1 << regionOfRange[range] : ANY;
     }
 
     /** False for a number that gets its home by hash. */
@@ -94,9 +96,21 @@ public final class Homes {
         return (int) bucket >>> (REGION_BITS & isAbove) & (1 << REGION_BITS) - 1;
     }
 
+    private int byRangeOrHash(long number, int ofBucket) {
+        int region = ofBucket == SEVERAL ? byRange(number) : ofBucket;
+        return region == NO_PREFIX ? (int) (((Numbers.hash(number, seed + 2) >>> 32) * regions) >>> 32) : region;
+    }
+
     private int byRange(long number) {
-        int range = Arrays.binarySearch(lastOfRange, number);
-        return regionOfRange[range < 0 ? ~range : range];
+        return regionOfRange[rangeOf(number)];
+    }
+
+    private int rangeOf(long number) {
+        int range = 0;
+        for (int left = lastOfRange.length; left > 1; left -= left >>> 1) {
+            range += lastOfRange[range + (left >>> 1) - 1] < number ? left >>> 1 : 0;
+        }
+        return range;
     }
 
     /** A valid number converts to a double exactly. */

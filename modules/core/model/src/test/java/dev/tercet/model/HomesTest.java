@@ -42,6 +42,19 @@ class HomesTest {
     }
 
     @Test
+    void aRangeHasOneRegionOnlyIfItLiesWithinAPrefix() {
+        Homes homes = homes(7);
+        assertThat(homes.between(470_000, 470_999)).isEqualTo(1 << PREFIXES.indexOf("470"));
+        assertThat(homes.between(Numbers.MAX, Numbers.MAX)).isEqualTo(1 << PREFIXES.indexOf("999999999999999"));
+        assertThat(List.of(
+                        homes.between(469_999, 470_999),
+                        homes.between(470_000, 471_000),
+                        homes.between(470_999, 4_700_000),
+                        homes.between(300, 301)))
+                .containsOnly(Homes.ANY);
+    }
+
+    @Test
     void spreadsUnmatchedNumbersEvenly() {
         Homes homes = homes(7);
         int[] counts = new int[homes.regions()];
