@@ -127,11 +127,16 @@ public final class Peers {
         return unfit.getOrDefault(node, crawling.contains(node) ? Fitness.SLOW : Fitness.FIT);
     }
 
-    /** The same for roles whose move causes a pause. Those leave a crawling node only if it {@linkplain Pulse#shedsRoles asks}. */
+    /**
+     * The same for lanes, ledgers, gateways and the site's leader. They need little but prompt threads, so they leave a
+     * slow node only if it {@linkplain Pulse#shedsRoles asks}. Older releases cannot ask.
+     */
     public Fitness fitnessForRoles(String node) {
-        boolean sheds = crawling.contains(node)
-                && report(node).filter(report -> report.pulse().shedsRoles()).isPresent();
-        return unfit.getOrDefault(node, sheds ? Fitness.SLOW : Fitness.FIT);
+        Fitness fitness = fitness(node);
+        boolean keepsRoles = fitness == Fitness.SLOW
+                && state.record().format() >= PulseWatch.FORMAT
+                && report(node).filter(report -> report.pulse().shedsRoles()).isEmpty();
+        return keepsRoles ? Fitness.FIT : fitness;
     }
 
     /** Whether the node is a neighbour that owes this one a reply, and is far later with it than is usual. */

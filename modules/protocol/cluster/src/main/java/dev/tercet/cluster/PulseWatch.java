@@ -20,9 +20,9 @@ final class PulseWatch {
     private static final Logger LOG = LoggerFactory.getLogger(PulseWatch.class);
 
     /** Older releases would not agree on who is preferred. */
-    private static final int FORMAT = 11;
+    static final int FORMAT = 11;
 
-    /** With one neighbour, nobody could say which of the two is the usual one. */
+    /** With one neighbour, nobody could say which of the two is the usual one, unless this one also counts slowly. */
     private static final int LEAST_NEIGHBOURS = 2;
 
     private final Platform platform;
@@ -102,7 +102,7 @@ final class PulseWatch {
         private boolean isFarSlower(long delayMicros, List<Pulse> neighbours) {
             long[] others =
                     neighbours.stream().mapToLong(Pulse::delayMicros).sorted().toArray();
-            return others.length >= LEAST_NEIGHBOURS
+            return others.length >= (peers.fitness(state.self()) == Fitness.SLOW ? 1 : LEAST_NEIGHBOURS)
                     && delayMicros > marginMicros + tuning.crawlFactor * others[others.length / 3];
         }
 

@@ -26,6 +26,7 @@ final class Appender {
     private final LogTuning tuning;
     private final Scope scope;
     private final Signal sent;
+    private final Signal advanced;
     private final Deque<Pending> waiting = new ArrayDeque<>();
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private Scope ledgerScope;
@@ -47,6 +48,7 @@ final class Appender {
         this.confirmedMillis = scheduler.monotonicMillis();
         this.scope = scope;
         this.sent = new Signal(scheduler);
+        this.advanced = new Signal(scheduler);
         offsetBytes = segment.offsetBytes();
         mark = segment.mark();
         use(writer, segment, segment.last() + 1, windowBytes);
@@ -81,6 +83,11 @@ final class Appender {
         send(new Pending(Entry.opening(ended), new byte[0], false, new CompletableFuture<>()));
         fillWindow();
         return ended;
+    }
+
+    /** Returns when the newest mark is confirmed, so that sending the rest again would not delay it, or the time is up. */
+    void awaitMark(long timeoutMillis) {
+        advanced.await(() -> confirmed.mark() >= mark, timeoutMillis);
     }
 
     /** Whether no record is sent until {@link #release}. */
@@ -216,6 +223,7 @@ final class Appender {
                         .complete(new LogRecord(entry.mark(), oldest.pending().record(), place));
             }
             fillWindow();
+            advanced.fire();
         }
     }
 }

@@ -40,6 +40,7 @@ final class Bookies {
     private final LogTuning tuning;
     private final Backoff failures;
     private final Map<String, Long> deadSinceMillis = new TreeMap<>();
+    private final Map<String, Long> lagsUntilMillis = new HashMap<>();
     /** When each node of this site last failed to take a copy. One that has restarted since is another key. */
     private final Map<Copy, Long> failedLocalMillis = new HashMap<>();
     /** Those of them that had failed just before, too. */
@@ -193,7 +194,18 @@ final class Bookies {
                         && !state.record().isLeaving(copy.node()));
     }
 
-    /** Whether one is slow or stopping. A writer that is hands the whole log over, so only other nodes count. */
+    /** Notes the only node for which an entry has waited beyond its round trip. It is left if it is known to be slow. */
+    void noteLag(String node) {
+        lagsUntilMillis.put(node, scheduler.monotonicMillis() + tuning.failureMemoryMillis);
+    }
+
+    /** As configured, to the furthest copy. */
+    long roundTripMillis(List<Copy> copies) {
+        return siteOf(copies.getLast().node())
+                .map(site -> (long) state.record().topology().roundTripMs(state.site(), site))
+                .orElse(0L);
+    }
+
     boolean isAnyUnfit(List<String> nodes) {
         return nodes.stream().anyMatch(this::isUnfit);
     }
@@ -289,15 +301,18 @@ final class Bookies {
                 : nodes.get((Math.max(0, nodes.indexOf(state.self())) + failures.failures() / 2) % nodes.size());
     }
 
-    /** Writers spread over the partner's nodes by their own position, and avoid the one that failed last. */
+    /**
+     * Writers spread over the partner's nodes by their own position, and avoid the one that failed last. The choice does
+     * not depend on the other nodes there, since a move to a new one begins on a cold connection.
+     */
     private Optional<Partner> partnerAt(int site, boolean isLeaving) {
-        // Time passes even within a turn, so a second look might find none of them alive.
-        List<String> nodes = new ArrayList<>(usable(site, isLeaving));
+        Topology topology = state.record().topology();
+        List<String> nodes = new ArrayList<>(topology.nodeNames(site));
+        Collections.rotate(nodes, -topology.nodeNames(state.site()).indexOf(state.self()));
+        nodes.retainAll(usable(site, isLeaving));
         if (nodes.isEmpty()) {
             return Optional.empty();
         }
-        Collections.rotate(
-                nodes, -state.record().topology().nodeNames(state.site()).indexOf(state.self()));
         return Optional.of(
                 new Partner(site, links.isSuspect(site, nodes.getFirst()) ? nodes.getLast() : nodes.getFirst()));
     }
@@ -315,8 +330,11 @@ final class Bookies {
         return better.isEmpty() ? nodes : better;
     }
 
+    /** A writer that gives its roles away hands the whole log over, so it does not leave its own bookie for that. */
     private boolean isUnfit(String node) {
-        return !node.equals(state.self()) && peers.fitnessForRoles(node) != Fitness.FIT;
+        boolean lags = scheduler.turnMillis() < lagsUntilMillis.getOrDefault(node, Long.MIN_VALUE);
+        return (lags && peers.fitness(node) == Fitness.SLOW)
+                || (!node.equals(state.self()) && peers.fitnessForRoles(node) != Fitness.FIT);
     }
 
     private List<String> withRoom(int site) {

@@ -314,6 +314,10 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
             failedLedger = present.ledger();
             bookies.reportFailure(present.copies(), appender.laggards());
         }
+        List<String> lagging = laggards(bookies.roundTripMillis(present.copies()) + platform.tuning().log().lagMillis);
+        if (lagging.size() == 1) {
+            bookies.noteLag(lagging.getFirst());
+        }
         // Beside a bookie that is about to be found slow, a roll would choose it again, and wait for it a second time.
         long delayMillis = appender.isSlow(bookies.timeoutMillis() / 2) ? bookies.timeoutMillis() : 0;
         boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis() + delayMillis;
@@ -326,7 +330,7 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                 || bookies.couldAddSpare(present.copies())
                 || ((suspect || bookies.isAnyUnfit(present.nodes()))
                         && !bookies.best(List.of()).orElse(present.copies()).equals(present.copies()))) {
-            move();
+            move(suspect);
             if (suspect) {
                 platform.counters().increment(Counter.BOOKIE_FAILOVERS);
             }
@@ -344,13 +348,14 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
         return rolling.afterMillis() << Math.min(catalog.closed().size() / SEGMENTS_PER_DOUBLING, 16);
     }
 
-    private void move() {
+    private void move(boolean isUrgent) {
         Draft next = new Draft(platform, bookies, catalog.author(), List.of());
         next.reserve();
         Segment present = catalog.open().getFirst();
         catalog.setOpen(List.of(present, present.next(next.writer().id(), next.copies())));
         try {
             catalog.save();
+            appender.awaitMark(isUrgent ? 0 : platform.tuning().log().quietMoveMillis);
         } catch (TercetException | Cancelled failure) {
             next.writer().abandon();
             throw failure;

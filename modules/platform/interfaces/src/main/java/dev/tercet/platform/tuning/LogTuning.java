@@ -8,6 +8,12 @@ public final class LogTuning extends DerivedSection {
     /** One of a site's two copies is left after this long, if the other and the partner have confirmed. No link is to blame then. */
     public final long slowAtHomeMillis = slowMillis / 3;
 
+    /** A bookie lags if it alone keeps an entry waiting for this long beyond the round trip. One calm seal in a hundred does. */
+    public final long lagMillis = 100;
+
+    /** A healthy log waits this long at most for a moment at which its move delays no new mark. */
+    public final long quietMoveMillis = slowMillis / 3;
+
     /**
      * Bookies that keep confirming get this much longer for any one append. On a lossy link the odd append is slow, and
      * a failover, which starts on cold connections, costs far more.
