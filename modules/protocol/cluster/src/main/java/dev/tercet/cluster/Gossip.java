@@ -59,6 +59,7 @@ final class Gossip {
     private long lastReplyMillis;
     private long nextBroadcastMillis = Long.MIN_VALUE;
     private long nextForwardingMillis = Long.MIN_VALUE;
+    private long toldTurnovers;
     private boolean isLeading;
 
     Gossip(
@@ -92,7 +93,7 @@ final class Gossip {
         platform.scope().spawn("gossip", () -> {
             while (!state.isRemoved()) {
                 long told = tallied();
-                long toldTerms = laneTerms();
+                List<Object> toldRoles = reporter.laneRoles();
                 int toldDeaths = peers.lookout().verdicts();
                 String speaker = peers.speaker();
                 gossip(speaker);
@@ -100,7 +101,8 @@ final class Gossip {
                 state.changed()
                         .await(
                                 () -> tallied() > told
-                                        || laneTerms() != toldTerms
+                                        || !reporter.laneRoles().equals(toldRoles)
+                                        || owesTurnovers()
                                         || peers.lookout().verdicts() != toldDeaths
                                         || !peers.speaker().equals(speaker),
                                 tuning.longestRoundMillis - tuning.shortestRoundMillis);
@@ -127,11 +129,9 @@ final class Gossip {
         return furthest.isEmpty() ? watermark : Collections.min(furthest.values());
     }
 
-    /** It changes when a lane has a new leader, which all readers of that lane are waiting to hear of. */
-    private long laneTerms() {
-        return Stream.concat(reporter.lanes().stream(), passedOn().flatMap(report -> report.lanes().stream()))
-                .mapToLong(LaneReport::term)
-                .sum();
+    /** Every node may be the gateway of a lane, and so be waiting to hear of its next leader. */
+    private boolean owesTurnovers() {
+        return isLeading && peers.turnovers() != toldTurnovers;
     }
 
     private Stream<Report> passedOn() {
@@ -154,7 +154,8 @@ final class Gossip {
             // These come first, since T waits for them.
             tellOtherSites(forwards);
         }
-        if (now >= nextBroadcastMillis) {
+        if (now >= nextBroadcastMillis || owesTurnovers()) {
+            toldTurnovers = peers.turnovers();
             long nodes = state.record().topology().nodeNames().size();
             nextBroadcastMillis = now
                     + Math.clamp(

@@ -45,12 +45,13 @@ public final class Peers {
     private final Set<String> crawling = new HashSet<>();
     private final Map<String, Heard> heard = new TreeMap<>();
 
-    /** The same for looking one up, and those that lead a lane. Searching all would grow with the cluster. */
+    /** The same for looking one up, and those that lead a lane or take one over. Searching all would grow with the cluster. */
     private final Map<String, Heard> byName = new HashMap<>();
 
     private final Map<String, Report> laneLeaders = new TreeMap<>();
     private final Map<Part, Holders> holders = new HashMap<>();
     private int holdersVersion;
+    private long turnovers;
     private final Predicate<Heard> holdsParts = this::holdsParts;
     private final Map<Integer, HeardSummary> summaries = new HashMap<>();
     private final Map<String, Fitness> unfit = new TreeMap<>();
@@ -267,19 +268,26 @@ public final class Peers {
 
     /** The absent nodes without which the lane cannot fail over, if a live node has found that there are any. */
     public Optional<LaneWait> laneWait(int site, int index) {
-        return liveReports().stream()
+        return laneLeaders.values().stream()
+                .filter(report -> isAlive(report.node()))
                 .flatMap(report -> report.laneWaits().stream())
                 .filter(wait -> wait.site() == site && wait.index() == index)
                 .filter(wait -> wait.isLost() || !wait.nodes().stream().allMatch(this::isAlive))
                 .min(Comparator.comparing(wait -> !wait.isLost()));
     }
 
-    /** The live nodes that are taking the lane over, and wait for absent ones. */
+    /** It changes when a node is given up, or begins or ends leading or taking a lane over. Such news must not wait. */
+    public long turnovers() {
+        return turnovers + lookout.verdicts();
+    }
+
+    /** The live nodes that are taking the lane over. */
     public List<String> waitingToLead(int site, int index) {
-        return liveReports().stream()
+        return laneLeaders.values().stream()
                 .filter(report -> report.laneWaits().stream()
                         .anyMatch(wait -> wait.site() == site && wait.index() == index && !wait.isLost()))
                 .map(Report::node)
+                .filter(this::isAlive)
                 .toList();
     }
 
@@ -356,7 +364,10 @@ public final class Peers {
         Heard now = new Heard(packed, report, site, scheduler.monotonicMillis());
         heard.put(report.node(), now);
         byName.put(report.node(), now);
-        laneLeaders.compute(report.node(), (_, _) -> report.lanes().isEmpty() ? null : report);
+        laneLeaders.compute(report.node(), (_, _) -> laneRoles(report).isEmpty() ? null : report);
+        if (last != null && !laneRoles(last.report).equals(laneRoles(report))) {
+            turnovers++;
+        }
         forgetHolders(report);
         if (last != null) {
             forgetHolders(last.report);
@@ -374,6 +385,11 @@ public final class Peers {
             if (before != null && site == state.site() && !report.node().equals(state.self())) {
                 lookout.hearOfDeaths(before.summary.downNodes(), summary.downNodes(), state.self());
             }
+            if (before != null
+                    && site != state.site()
+                    && !before.summary.downNodes().containsAll(summary.downNodes())) {
+                turnovers++;
+            }
             if (before != null && ageMillis(before.atMillis) >= deadlines.nodeSilenceMillis) {
                 sealedAtLastReturn = heard.values().stream()
                         .flatMap(each -> each.report.lanes().stream())
@@ -390,6 +406,17 @@ public final class Peers {
                 .filter(last -> ofNodeAndSite.test(last.packed.node(), last.site) && isRecent(last))
                 .map(Heard::packed)
                 .toList();
+    }
+
+    private static List<Object> laneRoles(Report report) {
+        return laneRoles(report.lanes(), report.laneWaits());
+    }
+
+    /** What a node does for lanes, without how far they have got. */
+    static List<Object> laneRoles(List<LaneReport> lanes, List<LaneWait> waits) {
+        List<Object> roles = new ArrayList<>(waits);
+        lanes.forEach(lane -> roles.add(List.of(lane.site(), lane.index(), lane.term())));
+        return roles;
     }
 
     private Holders holdersOf(Part part) {

@@ -80,8 +80,8 @@ public final class Reporter {
         return talliedByPart;
     }
 
-    List<LaneReport> lanes() {
-        return lanes.get();
+    List<Object> laneRoles() {
+        return Peers.laneRoles(lanes.get(), laneWaits.get());
     }
 
     long diskFreeBytes() {

@@ -9,6 +9,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.Tuning;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
 
 /** Serves this node's feeds to others, and reads feeds from wherever they are served. */
 public final class Feeds {
+    private static final Rpc<Boolean, Boolean> DIAL = new Rpc<>("feed-dial", Boolean.class, Boolean.class);
+
     private final Platform platform;
     private final ClusterState state;
     private final Peers peers;
@@ -48,6 +51,7 @@ public final class Feeds {
         this.throttle = membership.copyThrottle();
         this.bulk = new Bulk(platform, membership);
         this.gateway = new Gateway(platform, state, this);
+        network.serveStream(DIAL, (_, _) -> {});
         network.serveStream(Pull.RPC, this::serve);
         network.serveStream(
                 Pull.WITH_LULLS,
@@ -164,6 +168,11 @@ public final class Feeds {
 
     References references() {
         return references;
+    }
+
+    /** Opens the connection that a stream from the node will need, which takes several round trips. */
+    void dial(String node) {
+        network.open(node, DIAL, true).close();
     }
 
     Network.Inbound<Chunk> connect(String node, Pull pull) {

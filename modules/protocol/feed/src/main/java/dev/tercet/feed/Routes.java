@@ -70,6 +70,26 @@ final class Routes {
         return !crossesWan(route) && !route.node.equals(state.self());
     }
 
+    /** Whether the route leads straight to the node that leads a lane, or did when it was chosen. */
+    boolean leadsToLane(Route route) {
+        return want.feed().kind() == FeedId.Kind.LANE && route.role != Pull.Role.RELAY && route.fromSite != NO_SITE;
+    }
+
+    /** Whether it leads to a lane's former leader. */
+    boolean isSuperseded(Route route) {
+        return leadsToLane(route)
+                && sources.all().stream().noneMatch(source -> source.node().equals(route.node));
+    }
+
+    /** The other nodes at which the route's lane is about to be. */
+    List<String> successors(Route route) {
+        return leadsToLane(route)
+                ? peers.waitingToLead(want.feed().site(), want.feed().index()).stream()
+                        .filter(node -> !node.equals(route.node) && !node.equals(state.self()))
+                        .toList()
+                : List.of();
+    }
+
     /** Asks the neighbour whether it runs, and waits a moment for its answer. */
     boolean findsStalled(Route route) {
         links.checkOn(route.node);

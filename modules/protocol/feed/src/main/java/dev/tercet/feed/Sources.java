@@ -4,7 +4,6 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
-import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Lead;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Topology;
@@ -191,15 +190,22 @@ final class Sources {
         };
     }
 
-    /** A node whose takeover of the lane has to wait serves the epochs that have been counted before. */
+    /**
+     * A node that is taking the lane over serves the epochs that have been counted before, and then the next. Beside a
+     * live leader it is the last choice, so readers come once that has ended its feed.
+     */
     private Stream<Source> lane(int site, int index) {
-        Optional<From<LaneReport>> leader = peers.lane(site, index);
-        List<String> waiting = leader.filter(lane -> peers.isAlive(lane.node())).isPresent()
-                ? List.of()
-                : peers.waitingToLead(site, index);
-        return waiting.isEmpty()
-                ? leader.stream().map(lane -> source(lane.node(), lane.report().sealed(), Lead.Role.NONE))
-                : waiting.stream().map(node -> source(node, 0, Lead.Role.NONE));
+        Topology topology = state.record().topology();
+        List<String> successors = peers.waitingToLead(site, index);
+        Optional<Source> leader = peers.lane(site, index)
+                .filter(lane -> successors.isEmpty() || peers.isAlive(lane.node()))
+                .map(lane -> source(lane.node(), lane.report().sealed(), Lead.Role.NONE));
+        return Stream.concat(
+                leader.stream(),
+                successors.stream()
+                        .filter(node -> leader.isEmpty()
+                                || (!node.equals(leader.get().node) && topology.siteOf(node) == leader.get().site))
+                        .map(node -> source(node, 0, Lead.Role.NONE)));
     }
 
     private Stream<Source> replicas(ToLongFunction<GraphReport> head) {

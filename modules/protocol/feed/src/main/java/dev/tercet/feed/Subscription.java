@@ -12,7 +12,9 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Deadlines;
 import dev.tercet.platform.tuning.FeedTuning;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -140,6 +142,7 @@ final class Subscription {
         long reviewedCursor = cursor;
         long advancedMillis = reviewedMillis;
         Pieces pieces = new Pieces();
+        Set<String> dialled = new HashSet<>();
         throughput.restart(cursor);
         try (Network.Inbound<Chunk> stream = feeds.connect(route.node(), pull)) {
             while (true) {
@@ -155,6 +158,7 @@ final class Subscription {
                     routes.advanced(route, cursor);
                     advancedMillis = scheduler.monotonicMillis();
                 }
+                routes.successors(route).stream().filter(dialled::add).forEach(feeds::dial);
                 long now = scheduler.monotonicMillis();
                 if (!pieces.isMidEpoch()
                         && now - advancedMillis > deadlines.nodeSilenceMillis
@@ -213,10 +217,11 @@ final class Subscription {
         long beganMillis = scheduler.monotonicMillis();
         // A healthy stream has a message within the first wait, and so never costs a timer.
         long waitMillis = Math.clamp(limitMillis, tuning.reviewMillis, tuning.suspectSilenceMillis);
-        if (routes.leadsToNeighbour(route)) {
+        if (routes.leadsToNeighbour(route) || routes.leadsToLane(route)) {
             waitMillis = Math.min(waitMillis, Math.max(usualWaitMillis, epochMillis) + tuning.overdueMillis);
         }
-        for (; ; waitMillis = tuning.reviewMillis) {
+        // Every part waits for a lane, and its successor is ready within a few round trips.
+        for (; ; waitMillis = routes.leadsToLane(route) ? deadlines.pollMillis : tuning.reviewMillis) {
             long askedMillis = scheduler.monotonicMillis();
             try {
                 return stream.next(waitMillis);
@@ -234,6 +239,7 @@ final class Subscription {
         boolean isOverSlowLink = silentMillis >= tuning.slowLinkSilenceMillis && routes.beginsWithSlowLink(route);
         return (isOverSlowLink
                         || !routes.isAlive(route)
+                        || routes.isSuperseded(route)
                         || (routes.leadsToNeighbour(route) && routes.findsStalled(route)))
                 && routes.hasBetterThan(route);
     }

@@ -29,16 +29,12 @@ final class Assignment {
     /** A candidate of this site, and the lanes that it leads or is about to. */
     private record Load(String node, List<LaneId> lanes) {}
 
-    /** A lane's last known leader, which keeps it until that time even if it is slow. */
-    private record Tenure(String node, long untilMillis) {}
-
     private final Scheduler scheduler;
     private final IngestTuning tuning;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
     private final Map<LaneId, Long> leaderlessSinceMillis = new TreeMap<>();
-    private final Map<LaneId, Tenure> tenures = new TreeMap<>();
     private final Map<Integer, Long> heardMillisBySite = new TreeMap<>();
     private final long startedMillis;
     private List<Load> lastLoads = List.of();
@@ -62,7 +58,6 @@ final class Assignment {
         // A site that was cut off hears from the others one by one. Its own absence must not count as theirs.
         boolean canJudge = peers.isSettled() && reachesMajority();
         sites().filter(site -> peers.isReachable(site) || !canJudge).forEach(site -> heardMillisBySite.put(site, now));
-        LaneId.all(state.record()).forEach(id -> id.leader(peers).ifPresent(leader -> noteLeader(id, leader, now)));
         if (awaitsFounders() || !mayLead(state.self())) {
             return List.of();
         }
@@ -74,9 +69,7 @@ final class Assignment {
         List<LaneId> leaderless = new ArrayList<>();
         List<LaneId> wanted = new ArrayList<>();
         for (LaneId id : LaneId.all(state.record())) {
-            String leader = id.leader(peers)
-                    .filter(node -> mayLead(node) || keepsThoughSlow(id, node, now))
-                    .orElse(null);
+            String leader = id.leader(peers).filter(this::mayLead).orElse(null);
             if (leader != null && needsThisNodesCopy(id, leader)) {
                 wanted.add(id);
             }
@@ -133,22 +126,6 @@ final class Assignment {
                         .anyMatch(wait -> id.equals(new LaneId(wait.site(), wait.index()))
                                 && !wait.isLost()
                                 && wait.nodes().contains(state.self()));
-    }
-
-    private void noteLeader(LaneId id, String leader, long now) {
-        Tenure last = tenures.get(id);
-        if (last == null || !last.node.equals(leader)) {
-            tenures.put(id, new Tenure(leader, last == null ? now : now + tuning.tenureMillis));
-        }
-    }
-
-    /** Each move pauses the lane, and on crowded hosts one node after another is slow for a while. */
-    private boolean keepsThoughSlow(LaneId id, String leader, long now) {
-        Tenure tenure = tenures.get(id);
-        return canWrite(leader)
-                && peers.fitnessForRoles(leader) == Fitness.SLOW
-                && tenure != null
-                && now < tenure.untilMillis;
     }
 
     private boolean isHere(String node) {

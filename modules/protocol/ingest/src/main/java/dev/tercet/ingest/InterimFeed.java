@@ -5,12 +5,14 @@ import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.log.ReadableLog;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Signal;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a lane while its takeover waits for an absent node, so that replicas which have restarted can reach T again.
+ * Serves a lane during its takeover. Readers wait here for the first seal, so that it reaches them without a round trip.
+ * While the takeover waits for an absent node, replicas which have restarted can also reach T again from here.
  * It serves only epochs that have been counted before. Their seals were confirmed, so they are the same wherever the log
  * turns out to end.
  */
@@ -19,20 +21,33 @@ final class InterimFeed implements FeedSource {
 
     private final Platform platform;
     private final Peers peers;
-    private final Supplier<Optional<ReadableLog>> foundSoFar;
+    private final Signal ended;
+    private Supplier<Optional<ReadableLog>> foundSoFar = Optional::empty;
     private @Nullable Served served;
+    private boolean isReplaced;
 
-    InterimFeed(Platform platform, Peers peers, Supplier<Optional<ReadableLog>> foundSoFar) {
+    InterimFeed(Platform platform, Peers peers) {
         this.platform = platform;
         this.peers = peers;
-        this.foundSoFar = foundSoFar;
+        this.ended = new Signal(platform.scheduler());
+    }
+
+    /** Says that the lane's own feed is on offer, so that the readers' next calls go there. */
+    void noteReplaced() {
+        isReplaced = true;
+        ended.fire();
+    }
+
+    void serveFrom(Supplier<Optional<ReadableLog>> search) {
+        foundSoFar = search;
+        served = null;
     }
 
     @Override
     public Chunk read(long after, long tags, int referencesFor) {
         Served present = served == null || after >= served.through ? lookAgain(after) : served;
         if (present == null || after >= present.through) {
-            platform.scheduler().sleep(platform.tuning().feed().heartbeatMillis);
+            ended.await(() -> isReplaced, platform.tuning().feed().heartbeatMillis);
             return Chunk.empty(after);
         }
         Chunk chunk = present.feed.read(after, tags, NO_SITE);

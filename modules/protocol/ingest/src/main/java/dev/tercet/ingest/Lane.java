@@ -37,6 +37,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A lane at its leader, until it is fenced. It seals epochs and serves its feed at once. Batches with a producer wait
@@ -44,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * which outlive it.
  */
 final class Lane {
+    private static final Logger LOG = LoggerFactory.getLogger(Lane.class);
+
     private final Scheduler scheduler;
     private final IngestTuning tuning;
     private final long pollMillis;
@@ -72,9 +76,6 @@ final class Lane {
     private long records;
     private long lastConfirmMillis;
     private long withdrawnMillis = Long.MIN_VALUE;
-
-    /** If no neighbour has taken the lane from a slow node by then, none may be able to. */
-    private long handoverUntilMillis = Long.MIN_VALUE;
 
     private record Unconfirmed(long contentHash, Stamper.Append append) {}
 
@@ -133,9 +134,6 @@ final class Lane {
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
                 laggards.observe();
-                if (peers.isPreferred(state.self())) {
-                    handoverUntilMillis = scheduler.monotonicMillis() + tuning.slowConfirmMillis;
-                }
                 secondSite.observe(scheduler.monotonicMillis(), state.watermarkMillis(), archivedStamp(), records);
                 gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
@@ -151,10 +149,30 @@ final class Lane {
             }
             throw new TercetException(ErrorCode.FENCED, "another node has taken it over");
         } finally {
-            log.close();
-            gate.close();
-            loaded.fire();
+            close();
         }
+    }
+
+    /** Ends the lane here, for a successor that has claimed its log. The batches that have a stamp are confirmed first. */
+    ReplicatedLog.Ending handOver(long successorTerm) {
+        if (successorTerm <= log.term()) {
+            throw new TercetException(ErrorCode.FENCED, state.self() + " has taken lane " + name + " over since");
+        }
+        try {
+            stamper.stop(tuning.confirmMillis);
+            ReplicatedLog.Ending ending = log.relinquish();
+            LOG.info("Handed lane {} over after epoch {}", name, ending.mark());
+            return ending;
+        } finally {
+            close();
+        }
+    }
+
+    private void close() {
+        log.close();
+        feed.close();
+        gate.close();
+        loaded.fire();
     }
 
     FeedSource feed() {
@@ -276,7 +294,7 @@ final class Lane {
             throw new TercetException(
                     ErrorCode.NOT_READY, "a look-up may have denied the batch on its way to lane " + name);
         }
-        requireHome(batch);
+        requireHome();
         long chosen = stamper.choose(batch, epoch);
         if (settings.stampOf(chosen) <= notAfter) {
             return awaitSaved(append(batch, advance, chosen), deadline);
@@ -381,13 +399,13 @@ final class Lane {
         }
     }
 
-    private void requireHome(StoredBatch batch) {
+    private void requireHome() {
         boolean isHome = id.site() == state.site() && !state.record().isRetired(id.site());
-        // A neighbour is about to fence the log, which would leave the batch in doubt. The router takes it there.
-        // A slow node stays, so the router can settle any doubt about a batch that it may send again.
-        boolean isHandingOver = !peers.isPreferred(state.self())
-                && (peers.fitness(state.self()) == Fitness.STOPPING
-                        || (!batch.isRecognisable() && scheduler.monotonicMillis() < handoverUntilMillis));
+        // A neighbour of an older release is about to fence the log, which would leave the batch in doubt.
+        boolean isHandingOver = stamper.isStopped()
+                || (state.record().format() < Handovers.FORMAT
+                        && peers.fitness(state.self()) == Fitness.STOPPING
+                        && !peers.isPreferred(state.self()));
         if (log.isClosed() || !isHome || isHandingOver || permitted.state() != Future.State.SUCCESS) {
             throw new TercetException(ErrorCode.NOT_READY, state.self() + " takes no batches for lane " + name);
         }
@@ -465,11 +483,22 @@ final class Lane {
         }
     }
 
-    /** Copies new receipts to their own log, and trims both logs. It never returns normally. */
+    /** It never returns normally. */
     private Void keepReceipts(Receipts kept) {
         kept.catchUpWith(log, erasures::note);
         receipts = kept;
         loaded.fire();
+        try {
+            return saveAndTrim(kept);
+        } catch (TercetException taken) {
+            // A successor reads the receipts first. The lane's own log has the later ones, and is trimmed no further.
+            scheduler.sleep(tuning.successorMillis);
+            throw taken;
+        }
+    }
+
+    /** Copies new receipts to their own log, and trims both logs. It fails once another node has taken that one. */
+    private Void saveAndTrim(Receipts kept) {
         while (true) {
             // The next leader reads the lane from the receipts' mark on, and so finds the erasures that are left.
             boolean isAway = peers.missingSites().contains(id.site());

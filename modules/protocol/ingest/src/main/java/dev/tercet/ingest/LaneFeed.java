@@ -51,6 +51,7 @@ final class LaneFeed implements FeedSource {
     private final Deque<Replay> replays = new ArrayDeque<>();
     private final Optional<Loss> readLoss;
     private @Nullable Missing missing;
+    private boolean isClosed;
 
     /** @param liveNodes by site */
     LaneFeed(Platform platform, long cachedEpochs, IntFunction<List<String>> liveNodes, ReadableLog log) {
@@ -68,6 +69,12 @@ final class LaneFeed implements FeedSource {
 
     long sealed() {
         return recent.sealed();
+    }
+
+    /** Sends the readers away as soon as they have all that is sealed. */
+    void close() {
+        isClosed = true;
+        grown.fire();
     }
 
     /** No epoch through this one is served, since some were read before they were lost. */
@@ -99,8 +106,11 @@ final class LaneFeed implements FeedSource {
             }
             throw new TercetException(ErrorCode.TRIMMED, "the lane has lost records through epoch " + floor());
         }
-        if (!grown.await(() -> sealed() > after, heartbeatMillis)) {
+        if (!grown.await(() -> sealed() > after || isClosed, heartbeatMillis)) {
             return Chunk.empty(after);
+        }
+        if (sealed() <= after) {
+            throw new TercetException(ErrorCode.NOT_READY, "the lane has gone to another node");
         }
         Function<List<SealedEpochs.Piece>, byte[]> toPayload = pieces -> payload(pieces, tags, referencesFor);
         return after >= recent.start() ? recent.chunk(after, tuning.chunkBytes, toPayload) : replay(after, toPayload);

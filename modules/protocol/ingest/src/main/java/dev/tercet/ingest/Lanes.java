@@ -51,6 +51,7 @@ public final class Lanes implements Ingest {
     private final ClusterHealth health;
     private final LaneReaders readers;
     private final LossAcceptance losses;
+    private final Handovers handovers;
     private final Leadership leadership;
     private final BatchRouter router;
     private final BatchLookup lookup;
@@ -78,11 +79,13 @@ public final class Lanes implements Ingest {
         Leadership.Logs logs = (scope, key, rolling, observer, checkEnd) ->
                 ReplicatedLog.takeOver(platform, membership, scope, key, rolling, observer, checkEnd);
         losses = new LossAcceptance(platform, state, peers, membership.clock(), readers, logs);
+        handovers = new Handovers(platform, membership);
         leadership = new Leadership(
                 platform,
                 state,
                 peers,
                 new Assignment(platform, state, peers, membership.links()),
+                handovers,
                 feeds,
                 readers,
                 logs,
@@ -137,6 +140,7 @@ public final class Lanes implements Ingest {
     public void start() {
         feeds.resolveWith(new LocalCopies(platform));
         router.serve();
+        handovers.serve(leadership::lane);
         costs.serve(network);
         lookup.serve(network);
         offsets.serve(network, leadership);
@@ -153,7 +157,8 @@ public final class Lanes implements Ingest {
                 costs.refresh();
                 leadership.review(
                         peers.isSettled() && health.hasSecondSite(), health.lagMillis() < deadlines.lateMillis);
-                platform.scheduler().sleep(deadlines.pollMillis);
+                long turnovers = peers.turnovers();
+                state.changed().await(() -> peers.turnovers() != turnovers, deadlines.pollMillis);
             }
         });
     }

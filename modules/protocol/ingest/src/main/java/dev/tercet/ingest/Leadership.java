@@ -60,6 +60,7 @@ final class Leadership {
     private final ClusterState state;
     private final Peers peers;
     private final Assignment assignment;
+    private final Handovers handovers;
     private final Feeds feeds;
     private final LaneReaders readers;
     private final Logs logs;
@@ -76,6 +77,7 @@ final class Leadership {
             ClusterState state,
             Peers peers,
             Assignment assignment,
+            Handovers handovers,
             Feeds feeds,
             LaneReaders readers,
             Logs logs,
@@ -87,6 +89,7 @@ final class Leadership {
         this.state = state;
         this.peers = peers;
         this.assignment = assignment;
+        this.handovers = handovers;
         this.feeds = feeds;
         this.readers = readers;
         this.logs = logs;
@@ -196,20 +199,36 @@ final class Leadership {
         long startMillis = scheduler.monotonicMillis();
         long lastTerm = id.lastReport(peers).map(last -> last.report().term()).orElse(0L);
         CompletableFuture<ReplicatedLog> taken = new CompletableFuture<>();
-        CompletableFuture<Receipts> receipts = scope.async(() -> loadReceipts(id, scope, lastTerm, taken));
+        InterimFeed interim = new InterimFeed(platform, peers);
+        feeds.offer(scope, FeedId.lane(id.site(), id.index()), interim);
+        reportTakeover(id, List.of());
+        CompletableFuture<ReplicatedLog> receiptsLog = scope.async(() -> takeReceipts(id, scope, lastTerm, taken));
+        CompletableFuture<Receipts> receipts = scope.async(() -> new Receipts(
+                platform,
+                state.record(),
+                scheduler.await(receiptsLog),
+                receiptsWaitReporter(id),
+                scheduler.await(taken).losses()));
         long rollBytes = Math.min((state.record().settings().backlogMb() << 20) / 8, tuning.maxLedgerBytes);
         long readThrough = peers.readFromLanesThrough();
         Deque<CompletableFuture<Boolean>> permissions = new ArrayDeque<>();
+        // The log is claimed or fenced by then. If the site is retired after this check, the survivors' takeover
+        // either defeats this one, or comes after it and fences it.
+        Runnable askPermission = () -> permissions.add(scope.async(this::awaitPermission));
+        Optional<ReplicatedLog.Predecessor> predecessor = handovers
+                .prepare(id, receiptsLog)
+                .map(leader -> term -> {
+                    askPermission.run();
+                    return leader.stop(term);
+                });
         ReplicatedLog log = logs.takeOver(
                 scope,
                 id.logKey(),
                 new ReplicatedLog.Rolling(tuning.ledgerMillis, rollBytes),
-                observer(id, scope, lastTerm),
+                observer(id, interim, lastTerm, predecessor),
                 end -> {
                     Optional<Loss> loss = checkEnd(id, end, readThrough);
-                    // The last leader is fenced by now. If the site is retired after this check, the survivors'
-                    // takeover either defeats this one, or comes after it and fences it.
-                    permissions.add(scope.async(this::awaitPermission));
+                    askPermission.run();
                     return loss;
                 });
         if (standsBack(id)) {
@@ -219,6 +238,8 @@ final class Leadership {
         Lane lane = factory.create(id, log, permissions.getLast());
         led.put(id, lane);
         feeds.offer(scope, FeedId.lane(id.site(), id.index()), lane.feed());
+        interim.noteReplaced();
+        waitsByLog.remove(id.logKey());
         state.changed().fire();
         platform.counters().increment(Counter.LANE_TAKEOVERS);
         LOG.info(
@@ -253,13 +274,13 @@ final class Leadership {
     }
 
     /** Retries by itself, since a passing failure here would otherwise cost the lane a second failover. */
-    private Receipts loadReceipts(LaneId id, Scope scope, long laneTerm, CompletableFuture<ReplicatedLog> lane) {
+    private ReplicatedLog takeReceipts(LaneId id, Scope scope, long laneTerm, CompletableFuture<ReplicatedLog> lane) {
         // A site that only stands in does not fetch them, since the lane will go back.
         ReplicatedLog.Placement placement =
                 id.site() == state.site() ? ReplicatedLog.Placement.AT_HOME : ReplicatedLog.Placement.WITH_SPARE;
         ReplicatedLog.Rolling rolling =
                 new ReplicatedLog.Rolling(tuning.receiptLedgerMillis, tuning.receiptLedgerBytes, placement);
-        Consumer<List<String>> waitingFor = waitReporter(id, id.receiptsKey());
+        Consumer<List<String>> waitingFor = receiptsWaitReporter(id);
         ReplicatedLog.Observer observer = new ReplicatedLog.Observer() {
             @Override
             public void waitsFor(List<String> nodes) {
@@ -272,20 +293,17 @@ final class Leadership {
                 return 2 * laneTerm;
             }
         };
-        ReplicatedLog log = null;
-        while (log == null) {
+        while (true) {
             try {
-                log = logs.takeOver(scope, id.receiptsKey(), rolling, observer, end -> checkEndOfReceipts(end, lane));
+                return logs.takeOver(scope, id.receiptsKey(), rolling, observer, end -> checkEndOfReceipts(end, lane));
             } catch (TercetException failed) {
                 scheduler.sleep(retryMillis);
             }
         }
-        return new Receipts(
-                platform, state.record(), log, waitingFor, scheduler.await(lane).losses());
     }
 
-    /** Readers come for the interim feed only once this node has reported a wait. The lane's own feed replaces it. */
-    private ReplicatedLog.Observer observer(LaneId id, Scope scope, long lastTerm) {
+    private ReplicatedLog.Observer observer(
+            LaneId id, InterimFeed interim, long lastTerm, Optional<ReplicatedLog.Predecessor> predecessor) {
         return new ReplicatedLog.Observer() {
             @Override
             public long lastTerm() {
@@ -293,21 +311,32 @@ final class Leadership {
             }
 
             @Override
+            public Optional<ReplicatedLog.Predecessor> predecessor() {
+                return predecessor;
+            }
+
+            @Override
             public void waitsFor(List<String> nodes) {
-                waitReporter(id, id.logKey()).accept(nodes);
+                reportTakeover(id, nodes);
             }
 
             @Override
             public void searches(Supplier<Optional<ReadableLog>> foundSoFar) {
-                feeds.offer(scope, FeedId.lane(id.site(), id.index()), new InterimFeed(platform, peers, foundSoFar));
+                interim.serveFrom(foundSoFar);
             }
         };
     }
 
-    /** Puts the absent nodes that one of the lane's two logs is waiting for into gossip. */
-    private Consumer<List<String>> waitReporter(LaneId id, String key) {
+    /** Puts the takeover into gossip from its start, so that the lane's readers are here before its end. */
+    private void reportTakeover(LaneId id, List<String> absentNodes) {
+        waitsByLog.put(id.logKey(), new LaneWait(id.site(), id.index(), absentNodes, false));
+        state.changed().fire();
+    }
+
+    /** Puts the absent nodes that the receipts are waiting for into gossip. */
+    private Consumer<List<String>> receiptsWaitReporter(LaneId id) {
         return nodes -> waitsByLog.compute(
-                key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes, false));
+                id.receiptsKey(), (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes, false));
     }
 
     private boolean awaitPermission() {

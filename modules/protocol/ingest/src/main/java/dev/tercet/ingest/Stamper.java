@@ -48,6 +48,7 @@ final class Stamper {
     private final Signal appended;
     private CompletableFuture<Void> nextDone = new CompletableFuture<>();
     private long mark;
+    private boolean isStopped;
 
     Stamper(Platform platform, AgreedClock clock, ClusterRecord record, Coarseness coarseness, ReplicatedLog log) {
         this.coarseness = coarseness;
@@ -99,12 +100,30 @@ final class Stamper {
         return log.unconfirmedBytes();
     }
 
+    /**
+     * Stops just after the next seal, which leaves a successor the most time for the one after it. Returns when all is
+     * confirmed. Each of the two waits is bounded by the given time.
+     */
+    void stop(long timeoutMillis) {
+        long before = mark;
+        appended.await(() -> mark > before, timeoutMillis);
+        isStopped = true;
+        if (!unconfirmed.isEmpty()) {
+            scheduler.awaitWaking(unconfirmed.getLast().done.handle((_, _) -> true), timeoutMillis);
+        }
+    }
+
+    /** If so, nothing more may be stamped. */
+    boolean isStopped() {
+        return isStopped;
+    }
+
     /** Seals each epoch as it ends. While the log is stalled it skips them, since one seal covers all earlier epochs. */
     void sealOnTime() {
         while (true) {
             long ended = settings.epochAt(clock.nowMillis());
             long sealable = coarseness.worthSealing(ended);
-            if (clock.isKnown() && sealable > mark && stalledMillis() < lateMillis) {
+            if (!isStopped && clock.isKnown() && sealable > mark && stalledMillis() < lateMillis) {
                 mark = sealable;
                 append(null, StoredBatch.SEAL, false);
             }

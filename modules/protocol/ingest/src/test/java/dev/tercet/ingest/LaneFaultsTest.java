@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -23,7 +24,7 @@ class LaneFaultsTest {
     // Set -Dseeds and -DfirstSeed to try more faults after a change here; they are unset to keep the test short. With
     // 64 seeds this found a bug at seed 27 (journal/bugs/look-up-at-a-fenced-lane.md), but the gain was not otherwise
     // measured.
-    private static final int SEEDS = Integer.getInteger("seeds", 5);
+    private static final int SEEDS = Integer.getInteger("seeds", 7);
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);
 
     private static final class Sent {
@@ -54,7 +55,7 @@ class LaneFaultsTest {
                 world.scope().spawn("producer", () -> produce(site, name));
             }
             for (int round = 0; round < 6; round++) {
-                fault();
+                fault(seed > 5);
             }
             sending = false;
             world.runFor(25_000);
@@ -101,12 +102,20 @@ class LaneFaultsTest {
         }
     }
 
-    private void fault() {
+    /** @param amidHandovers whether the fault comes while lanes leave the second nodes, or else the first ones */
+    private void fault(boolean amidHandovers) {
         RandomGenerator random = world.random();
         Machine machine = world.machines().get(random.nextInt(6));
         int other = (machine.site() + 1 + random.nextInt(2)) % 3;
         long lengthMillis = random.nextLong(200, 9_000);
         world.runFor(random.nextLong(4_000));
+        if (amidHandovers) {
+            String stopping = random.nextBoolean() ? "-1" : "-2";
+            cluster.nodes.forEach((name, node) -> node.membership()
+                    .reporter()
+                    .fitness(() -> name.endsWith(stopping) ? Fitness.STOPPING : Fitness.FIT));
+            world.runFor(random.nextLong(1_000, 2_500));
+        }
         switch (random.nextInt(10)) {
             case 0 -> machine.kill();
             case 1 -> machine.losePower();

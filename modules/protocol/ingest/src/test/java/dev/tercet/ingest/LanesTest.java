@@ -3,7 +3,6 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
@@ -16,10 +15,8 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,46 +41,6 @@ class LanesTest {
                     .isEqualTo(ErrorCode.CONFLICT);
             assertThat(Cluster.failureOf(() -> cluster.stampOf("c-1", "b", batch)))
                     .isEqualTo(ErrorCode.NOT_FOUND);
-        }
-    }
-
-    @Test
-    void aStoppingLeaderLeavesNoBatchInDoubt() {
-        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
-            cluster.awaitRedundant();
-            String leader = cluster.leaderOf(0, "p");
-            cluster.nodes.get(leader).membership().reporter().fitness(() -> Fitness.STOPPING);
-            List<CompletableFuture<Ingest.Receipt>> sent = new ArrayList<>();
-            for (int number = 1; number <= 150; number++) {
-                sent.add(cluster.send(leader, Cluster.batch(null, number, 1)));
-                cluster.world.runFor(20);
-            }
-            assertThat(sent)
-                    .allSatisfy(reply ->
-                            assertThat(cluster.world.await(reply).records()).isEqualTo(1));
-            assertThat(cluster.leaderOf(0, "p")).isNotEqualTo(leader);
-        }
-    }
-
-    @Test
-    void aLaneLeavesOnlyAMuchSlowerNodeAndNotTwiceInARow() {
-        try (Cluster cluster = new Cluster(1, Topologies.of(3, 5))) {
-            cluster.awaitRedundant();
-            String first = cluster.leaderOf(0, "p");
-            cluster.world.machine(first).setSlowness(15);
-            cluster.world.runFor(10_000);
-            assertThat(cluster.leaderOf(0, "p")).isEqualTo(first);
-
-            cluster.world.machine(first).setSlowness(50);
-            cluster.world.runFor(5_000);
-            String second = cluster.leaderOf(0, "p");
-            assertThat(second).isNotEqualTo(first);
-
-            cluster.world.machine(second).setSlowness(50);
-            cluster.world.runFor(20_000);
-            assertThat(cluster.leaderOf(0, "p")).isEqualTo(second);
-            cluster.world.runFor(12_000);
-            assertThat(cluster.leaderOf(0, "p")).isNotIn(first, second);
         }
     }
 

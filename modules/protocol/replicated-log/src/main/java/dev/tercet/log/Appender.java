@@ -80,9 +80,19 @@ final class Appender {
             isHeld = true;
         }
         use(next, ended.next(next.id(), copies), 1, nextWindowBytes);
+        open(ended);
+        return ended;
+    }
+
+    /** Says in a reserved ledger where the one before it ends. */
+    void open(Segment ended) {
         send(new Pending(Entry.opening(ended), new byte[0], false, new CompletableFuture<>()));
         fillWindow();
-        return ended;
+    }
+
+    /** Whether it works, and all that was appended is confirmed. */
+    boolean isDrained() {
+        return inFlight.isEmpty() && waiting.isEmpty() && !broken;
     }
 
     /** Returns when the newest mark is confirmed, so that sending the rest again would not delay it, or the time is up. */

@@ -5,6 +5,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
@@ -65,6 +66,15 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
      */
     public record End(long mark, List<String> nodes, boolean hasVanished, boolean isCertain) {}
 
+    /** The last entry of a writer that has {@linkplain #relinquish given its log up}. */
+    public record Ending(long ledger, long last, long mark, long offsetBytes) {}
+
+    /** A writer that is well, and can be asked to end. */
+    public interface Predecessor {
+        /** Has it {@linkplain #relinquish give the log up} for a successor with this term. Empty if that has failed. */
+        Optional<Ending> stop(long term);
+    }
+
     /** Follows a takeover, which may wait for long. */
     public interface Observer {
         /** Is told which absent nodes the takeover cannot end without, and when there are none. */
@@ -76,6 +86,11 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
         /** A guess at the last writer's term, or 0. The takeover is quicker if it is not too low. */
         default long lastTerm() {
             return 0;
+        }
+
+        /** The writer of the {@link #lastTerm}, if it is well. The log then hardly pauses, and its end needs no check. */
+        default Optional<Predecessor> predecessor() {
+            return Optional.empty();
         }
     }
 
@@ -110,6 +125,10 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                 taken.writer(),
                 taken.segment(),
                 bookies.windowBytes(taken.segment().copies()));
+        taken.ended().ifPresent(ended -> {
+            appender.open(ended);
+            scope.spawn("log-save", this::saveOrClose);
+        });
         repair = new Repair(platform, bookies, catalog, rolling.placement());
         LogTuning tuning = platform.tuning().log();
         openedMillis = scheduler.monotonicMillis();
@@ -137,7 +156,10 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
             Observer observer,
             Function<End, Optional<Loss>> checkEnd) {
         Bookies bookies = new Bookies(platform, membership.state(), membership.peers(), membership.links());
-        Takeover.Result taken = new Takeover(platform, bookies, observer, checkEnd).run(scope, key);
+        Ledgers.Author old = new Ledgers.Author(key, observer.lastTerm());
+        Takeover.Result taken = observer.predecessor()
+                .flatMap(new Succession(platform, bookies, old)::run)
+                .orElseGet(() -> new Takeover(platform, bookies, observer, checkEnd).run(scope, key));
         ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
         membership.scrubber().register(log.scope, key, log::scrub);
         return log;
@@ -166,6 +188,20 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
         long firstAheadBytes =
                 rolling.placement() == Placement.TWO_SITES ? tuning.readAheadBytes : tuning.gentleCopyBytes;
         return new LogReader(platform, bookies, catalog, appender::confirmed, fromMark, firstAheadBytes);
+    }
+
+    /**
+     * Closes the log, and says where it ends. Fails if some record is unconfirmed, since the ledger may hold it beyond
+     * that end.
+     */
+    public Ending relinquish() {
+        boolean isDrained = appender.isDrained();
+        Segment last = appender.confirmed();
+        close();
+        if (!isDrained) {
+            throw closed();
+        }
+        return new Ending(last.ledger(), last.last(), last.mark(), last.offsetBytes());
     }
 
     /** Fails with FENCED if another node has taken the log over. Waits for as long as the registry is unavailable. */
@@ -314,7 +350,8 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
             failedLedger = present.ledger();
             bookies.reportFailure(present.copies(), appender.laggards());
         }
-        List<String> lagging = laggards(bookies.roundTripMillis(present.copies()) + platform.tuning().log().lagMillis);
+        List<String> lagging = laggards(
+                bookies.roundTripMillis(present.copies()) + platform.tuning().log().lagMillis);
         if (lagging.size() == 1) {
             bookies.noteLag(lagging.getFirst());
         }

@@ -25,7 +25,11 @@ record Segment(long number, long ledger, List<Copy> copies, long last, long mark
 
     /** As far as the opening of the next ledger says that it goes. */
     Segment endedBy(Entry opening) {
-        return new Segment(number, ledger, copies, opening.previousLast(), opening.mark(), opening.offsetBytes());
+        return endedAt(opening.previousLast(), opening.mark(), opening.offsetBytes());
+    }
+
+    Segment endedAt(long lastEntry, long lastMark, long lastOffsetBytes) {
+        return new Segment(number, ledger, copies, lastEntry, lastMark, lastOffsetBytes);
     }
 
     Segment movedTo(long otherLedger, List<Copy> otherCopies) {

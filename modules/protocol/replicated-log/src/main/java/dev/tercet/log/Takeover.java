@@ -27,7 +27,13 @@ import org.jspecify.annotations.Nullable;
  * That asks the registry only twice in a row.
  */
 final class Takeover {
-    record Result(Catalog catalog, Ledgers.Writer writer, Segment segment, Bookmark.Keeper bookmark) {}
+    /** @param ended after a {@link Succession}: the segment before, whose end is neither in the new ledger nor saved yet */
+    record Result(
+            Catalog catalog,
+            Ledgers.Writer writer,
+            Segment segment,
+            Bookmark.Keeper bookmark,
+            Optional<Segment> ended) {}
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -114,7 +120,8 @@ final class Takeover {
                 writer.abandon();
                 throw failure;
             }
-            return new Result(catalog, writer, segment, new Bookmark.Keeper(platform, key, bookmark.version()));
+            return new Result(
+                    catalog, writer, segment, new Bookmark.Keeper(platform, key, bookmark.version()), Optional.empty());
         } finally {
             discardDraft();
         }

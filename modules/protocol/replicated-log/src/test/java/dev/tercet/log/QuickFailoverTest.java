@@ -2,6 +2,7 @@ package dev.tercet.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.cluster.Fitness;
 import dev.tercet.fakes.Topologies;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,34 @@ class QuickFailoverTest {
             assertThat(writers.write(writer, 100, 140))
                     .as("virtual milliseconds")
                     .isLessThan(200);
+        }
+    }
+
+    /** Each sync is too quick even for the shorter timeout at home. */
+    @Test
+    void butOneOnAMachineThatCountsSlowlyOnlyIfItLags() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 3))) {
+            Writers.Writer writer = writers.takeOver("a-2");
+            String partner = writer.log().partner();
+            writers.membership(partner).reporter().fitness(() -> Fitness.SLOW);
+            writers.write(writer, 0, 60);
+            assertThat(writer.log().partner()).isEqualTo(partner);
+
+            writers.world.machine(partner).disk().slowSyncs(300);
+            writers.write(writer, 60, 140);
+            assertThat(writer.log().partner()).isNotEqualTo(partner);
+        }
+    }
+
+    @Test
+    void aRollKeepsItsPartnerWhateverTheOtherNodesThereDo() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 4))) {
+            writers.rolling = new ReplicatedLog.Rolling(1_000, 1 << 20);
+            Writers.Writer writer = writers.takeOver("a-3");
+            String partner = writer.log().partner();
+            writers.world.machine("b-1").kill();
+            writers.write(writer, 0, 100);
+            assertThat(writer.log().partner()).isEqualTo(partner);
         }
     }
 

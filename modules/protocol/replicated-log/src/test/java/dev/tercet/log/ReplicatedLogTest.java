@@ -352,6 +352,9 @@ class ReplicatedLogTest {
             writers.boot(partner);
             writers.awaitRedundant(writer);
             writer.machine().wipe();
+            Bookies seenByNeighbour = writers.bookiesOf(writers.world.machine("a-1"));
+            assertThat(writers.world.runUntil(() -> seenByNeighbour.isDown("a-2"), 3_000))
+                    .isTrue();
             Writers.Writer successor = writers.takeOver("a-1");
             assertThat(successor.log().isRedundant())
                     .as("the loss is known as the takeover ends")

@@ -42,6 +42,7 @@ final class Writers implements AutoCloseable {
     UnaryOperator<Ledgers> interceptLedgers = UnaryOperator.identity();
     UnaryOperator<Platform> interceptBoot = UnaryOperator.identity();
     LongSupplier guessedTerm = () -> 0;
+    Optional<ReplicatedLog.Predecessor> predecessor = Optional.empty();
     ReplicatedLog.End lastEnd;
     private final Map<String, Membership> memberships = new TreeMap<>();
     private final ClusterRecord record;
@@ -74,6 +75,10 @@ final class Writers implements AutoCloseable {
         memberships.put(machine.name(), membership);
     }
 
+    Membership membership(String node) {
+        return memberships.get(node);
+    }
+
     Bookies bookiesOf(Machine machine) {
         Membership membership = memberships.get(machine.name());
         return new Bookies(machine.platform(), membership.state(), membership.peers(), membership.links());
@@ -91,6 +96,11 @@ final class Writers implements AutoCloseable {
             @Override
             public long lastTerm() {
                 return guessedTerm.getAsLong();
+            }
+
+            @Override
+            public Optional<ReplicatedLog.Predecessor> predecessor() {
+                return predecessor;
             }
         };
         return machine.start(() -> new Writer(

@@ -14,12 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * Shows what a machine's death costs in timeouts and round trips alone, with no processor time. Each machine of the
- * reference network loses power in a cluster of its own. The arguments are {@code power} or {@code kill}, the nodes of a
+ * reference network loses power in a cluster of its own. The arguments are {@code power}, {@code kill} or {@code stop}, the nodes of a
  * site, and the machines to try, such as d-3. Each has a default.
  */
 public final class FailoverTrial {
@@ -38,7 +37,7 @@ public final class FailoverTrial {
     }
 
     public static void main(String[] args) {
-        Consumer<Machine> death = args.length > 0 && args[0].equals("kill") ? Machine::kill : Machine::losePower;
+        String death = args.length > 0 ? args[0] : "power";
         int nodes = args.length > 1 ? Integer.parseInt(args[1]) : NODES_PER_SITE;
         Topology topology = referenceNetwork(nodes, nodes);
         for (String victim : args.length > 2 ? List.of(args).subList(2, args.length) : topology.nodeNames()) {
@@ -60,7 +59,7 @@ public final class FailoverTrial {
         return new Topology(sites, halvard.links(), halvard.settings().withParts(parts, 2));
     }
 
-    private void run(Machine victim, Consumer<Machine> death) {
+    private void run(Machine victim, String death) {
         for (Machine machine : world.machines()) {
             Platform platform = machine.boot();
             engines.put(machine.name(), new Engine(platform, world.topology(), machine.name()));
@@ -75,7 +74,11 @@ public final class FailoverTrial {
                 .toList();
         load(entrances, 3_000);
         long usualMillis = stalestMillis;
-        death.accept(victim);
+        switch (death) {
+            case "kill" -> victim.kill();
+            case "stop" -> victim.platform().scope().spawn("stop", engine(victim)::handOver);
+            default -> victim.losePower();
+        }
         load(entrances, 10_000);
         System.out.printf(
                 "%s: T at most %d ms old (%d before), slowest acknowledgement %d ms%n",

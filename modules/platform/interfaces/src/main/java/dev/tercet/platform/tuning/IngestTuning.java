@@ -44,8 +44,14 @@ public final class IngestTuning extends DerivedSection {
     /** Lanes are spread evenly again only after this long without a change, since each move is a short pause. */
     public final long rebalanceMillis = vary(30_000, 20_000, 40_000);
 
-    /** A lane that has changed its leader stays for this long, even if the new one turns out to be slow. */
-    public final long tenureMillis = 2 * deadlines.freshMillis;
+    /** A lane's successor waits this long before it prepares its log, so that readers hear of it and connect. */
+    public final long announceMillis = confirmMillis;
+
+    /** It waits up to this long for the takeover of the receipts' log, which takes five round trips. */
+    public final long prepareMillis = 2 * confirmMillis;
+
+    /** A leader that has lost that log goes on for this long, since a successor is about to ask for the lane. */
+    public final long successorMillis = prepareMillis + 3 * confirmMillis;
 
     /** In a new cluster, a node waits this long for its neighbours to start before it takes their lanes. */
     public final long foundingMillis = 8_000;
