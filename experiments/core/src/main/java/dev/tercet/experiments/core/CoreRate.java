@@ -10,6 +10,7 @@ import dev.tercet.graph.Pass;
 import dev.tercet.graph.Shard;
 import dev.tercet.graph.ShardGroup;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.CreditRows;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
@@ -24,12 +25,15 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * {@code CoreRate FILE THREADS}: each thread is one part of a duty that counts every triple, and keeps its share of the
- * subscribers' totals. Messages are bytes, as between nodes. The graph stays in deltas: nothing is logged or rewritten.
+ * {@code CoreRate FILE THREADS}: each thread is one part of a duty that counts every triple. Reading the records and adding up the
+ * subscribers' totals are {@link Chores}. Messages are bytes, as between nodes. The graph stays in deltas: nothing is logged or rewritten.
  * With {@code -DknownMb=N}, {@link KnownEdges} of that size in all come before the parts.
  */
 public final class CoreRate {
@@ -43,17 +47,17 @@ public final class CoreRate {
             List.of());
 
     private static final int SHARDS_PER_PART = 16;
+    private static final int EPOCHS_READ_AHEAD = 2;
     // A cache of 128 MB took the warm workload from 54 to 42 CPU-seconds (journal/shard-files.md). It is off because it
     // doubled the memory and Tercet has no such cache, so turn it on only to repeat that comparison.
     private static final long KNOWN_BYTES = Long.getLong("knownMb", 0) << 20;
 
     private final Recording recording;
     private final Grouping grouping;
-    private final Shuffle<Edges> records;
+    private final Shuffle<FutureTask<List<Edges>>> records;
     private final Shuffle<Message> messages;
-    /** Pairs of subscriber and triangles. */
-    private final Shuffle<long[]> credits;
-
+    private final Chores chores = new Chores();
+    private final List<Longs> totals;
     private final AtomicLongArray trianglesByEpoch;
 
     private CoreRate(Recording recording, int threads) {
@@ -61,7 +65,7 @@ public final class CoreRate {
         grouping = Grouping.ofParts(new Sharding(SEED, threads * SHARDS_PER_PART), threads);
         records = new Shuffle<>(threads);
         messages = new Shuffle<>(threads);
-        credits = new Shuffle<>(threads);
+        totals = Stream.generate(Longs::new).limit(threads).toList();
         trianglesByEpoch = new AtomicLongArray(recording.epochs());
     }
 
@@ -91,7 +95,7 @@ public final class CoreRate {
         result.print(
                 "tercet",
                 recording.records(),
-                parts.stream().mapToLong(part -> part.totals.fingerprint()).sum(),
+                totals.stream().mapToLong(Longs::fingerprint).sum(),
                 parts.stream()
                         .flatMap(part -> part.shards.stream())
                         .mapToLong(Shard::deltaBytes)
@@ -105,7 +109,6 @@ public final class CoreRate {
         private final int index;
         private final List<Shard> shards;
         private final ShardGroup group;
-        private final Longs totals = new Longs();
         private final KnownEdges known = new KnownEdges(KNOWN_BYTES / grouping.groups());
         private long cpuNanos;
 
@@ -116,47 +119,62 @@ public final class CoreRate {
             group = new ShardGroup(grouping, index, duty, shards);
         }
 
-        /** Reading runs an epoch ahead and totalling an epoch behind, so that neither waits for other parts. */
         @Override
         public void run() {
-            deal(0);
+            IntStream.range(0, EPOCHS_READ_AHEAD).forEach(this::order);
             for (int epoch = 0; epoch < recording.epochs(); epoch++) {
-                Edges share = new Edges(Recording.EPOCH_RECORDS / grouping.groups() * 9 / 8);
-                records.receive(index).forEach(share::addAll);
+                order(epoch + EPOCHS_READ_AHEAD);
+                Edges share = nextShare();
                 Pass pass = group.begin(HalfEpoch.arrivalsOf(epoch + 1));
-                messages.send(index, pass.deduplicate(KNOWN_BYTES == 0 ? share : known.sift(share)));
-                deal(epoch + 1);
-                if (epoch > 0) {
-                    total();
-                }
-                for (List<Message> sent; !(sent = pass.exchange(messages.receive(index))).isEmpty(); ) {
+                List<Message> sent = pass.deduplicate(KNOWN_BYTES == 0 ? share : known.sift(share));
+                while (!sent.isEmpty()) {
                     messages.send(index, sent);
+                    chores.doUntil(() -> messages.hasAllFor(index));
+                    sent = pass.exchange(messages.receive(index));
                 }
                 Pass.Outcome outcome = pass.finish();
                 for (Changes changes : outcome.changes()) {
                     shards.get(changes.shard() % SHARDS_PER_PART).apply(changes);
                 }
-                trianglesByEpoch.addAndGet(epoch, outcome.credits().triangles());
-                credits.send(index, split(outcome.credits()));
+                Credits credits = outcome.credits();
+                trianglesByEpoch.addAndGet(epoch, credits.triangles());
+                chores.add(() -> total(credits));
+                // An epoch adds two chores for each part.
+                chores.doAllBut(2 * grouping.groups() * (EPOCHS_READ_AHEAD - 1));
             }
-            total();
+            chores.doAllBut(0);
             cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         }
 
-        private void deal(int epoch) {
+        /** Has one piece of the epoch read, and dealt to all parts. */
+        private void order(int epoch) {
             if (epoch < recording.epochs()) {
-                records.send(index, grouping.deal(recording.share(epoch, index, grouping.groups())));
+                FutureTask<List<Edges>> dealing =
+                        new FutureTask<>(() -> grouping.deal(recording.share(epoch, index, grouping.groups())));
+                records.send(index, Collections.nCopies(grouping.groups(), dealing));
+                chores.add(dealing);
             }
         }
 
-        private void total() {
-            credits.receive(index).forEach(pairs -> totals.addAll(pairs, 0, pairs.length));
+        private Edges nextShare() {
+            Edges share = new Edges(Recording.EPOCH_RECORDS / grouping.groups() * 9 / 8);
+            List<FutureTask<List<Edges>>> dealings = records.receive(index);
+            dealings.forEach(FutureTask::run);
+            try {
+                for (FutureTask<List<Edges>> dealing : dealings) {
+                    share.addAll(dealing.get().get(index));
+                }
+            } catch (InterruptedException | ExecutionException e) {
+                throw new IllegalStateException(e);
+            }
+            return share;
         }
 
-        private List<long[]> split(Credits all) {
-            long[][] pairs = new long[grouping.groups()][1024];
+        private void total(Credits credits) {
+            long rows = credits.rows().stream().mapToLong(CreditRows::rowsAtMost).sum();
+            long[][] pairs = new long[totals.size()][2 * (int) (rows / totals.size() + 1)];
             int[] lengths = new int[pairs.length];
-            all.forEach((subscriber, closed, _) -> {
+            credits.forEach((subscriber, closed, _) -> {
                 int part = Numbers.part(subscriber, SEED, pairs.length);
                 if (lengths[part] == pairs[part].length) {
                     pairs[part] = Arrays.copyOf(pairs[part], 2 * lengths[part]);
@@ -165,8 +183,12 @@ public final class CoreRate {
                 pairs[part][lengths[part] + 1] = closed;
                 lengths[part] += 2 * Long.signum(closed);
             });
-            Arrays.setAll(pairs, part -> Arrays.copyOf(pairs[part], lengths[part]));
-            return List.of(pairs);
+            for (int turn = 0; turn < pairs.length; turn++) {
+                int part = (index + turn) % pairs.length;
+                synchronized (totals.get(part)) {
+                    totals.get(part).addAll(pairs[part], 0, lengths[part]);
+                }
+            }
         }
     }
 }

@@ -23,6 +23,10 @@ final class Shuffle<T> {
         }
     }
 
+    boolean hasAllFor(int receiver) {
+        return IntStream.range(0, threads).noneMatch(sender -> queues.get(sender * threads + receiver).isEmpty());
+    }
+
     /** Waits for the next item from each sender. */
     List<T> receive(int receiver) {
         return IntStream.range(0, threads)
