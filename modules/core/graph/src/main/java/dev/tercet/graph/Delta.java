@@ -16,6 +16,9 @@ import java.util.Arrays;
  *
  * Only a long row has a tail. It is one more layer, which takes the row's changes until a merge is worth its cost.
  *
+ * <p>Slots lie in the order of their keys, as do the entries of a batch, so a large batch goes through memory in one
+ * direction. Keys that fill only a stretch of the shard, as those of a sweep do, would pile up. The slots are then scattered.
+ *
  * <p>A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
  */
 final class Delta implements AutoCloseable {
@@ -24,9 +27,15 @@ final class Delta implements AutoCloseable {
     private static final int WORD_BYTES = Integer.BYTES;
     private static final int SLOT_BYTES = 16;
     private static final int MIN_SLOTS = 8;
+    private static final int SHORT_ROW = 32;
     private static final int MAX_PLAIN_ROW = 512;
     private static final int MAX_TAIL = (1 << Long.SIZE - Sharding.KEY_BITS) - 1;
     private static final int BATCH = 64;
+    private static final long SCATTERING = 0x9e3779b97f4a7c15L;
+    /** In the fullest table, a new key passes about eight slots on average. */
+    private static final int USUAL_DETOUR = 24;
+
+    private static final int MAX_CROWDING = 4_096;
     /** One free slot, or one empty row, for all deltas that have nothing yet. */
     private static final long NOTHING = new Memory().allocate(SLOT_BYTES);
 
@@ -35,6 +44,12 @@ final class Delta implements AutoCloseable {
     private int cellBytes = Long.BYTES;
     private long slots = NOTHING;
     private int slotCount = 1;
+    private int slotShift;
+    /** The top bits of a key's product with this give its first slot. */
+    private long spread;
+    /** By how many slots the latest new keys have gone further than usual. */
+    private long crowding;
+
     private int rowCount;
     private long rows = NOTHING;
     private int rowWords = 1;
@@ -45,6 +60,11 @@ final class Delta implements AutoCloseable {
     private int vacantWords;
     /** By {@link #sizeClass}: the offset of a place that a row has left, whose first word has the next such offset. */
     private final int[] vacated = new int[2 * Integer.SIZE];
+
+    /** @param shards into how many equal ranges the keys are divided */
+    Delta(int shards) {
+        spread = (long) shards << Long.SIZE - Sharding.KEY_BITS;
+    }
 
     long bytes() {
         return memory.inUseBytes();
@@ -61,9 +81,10 @@ final class Delta implements AutoCloseable {
             return;
         }
         for (int i = from; i < to; i++) {
-            prefetch.touch(firstSlot(keys[i]));
+            int place = firstPlace(keys[i]);
+            prefetch.touch(slotAt(place));
             // A search often runs on into the next cache line.
-            prefetch.touch(firstSlot(keys[i] + 3));
+            prefetch.touch(slotAt(place + 3));
         }
         for (int i = from; i < to; i++) {
             found[i - from] = find(keys[i]);
@@ -72,11 +93,16 @@ final class Delta implements AutoCloseable {
 
     /** The key's slot, or the free one where it belongs. */
     long find(long key) {
-        long place = key;
-        while (oneIfOthers(firstSlot(place), key) == 1) {
+        int place = firstPlace(key);
+        while (oneIfOthers(slotAt(place), key) == 1) {
             place++;
         }
-        return firstSlot(place);
+        return slotAt(place);
+    }
+
+    /** How many slots a search for the key passes before it reaches this one. */
+    long detour(long slot, long key) {
+        return (slot - slotAt(firstPlace(key))) / SLOT_BYTES & slotCount - 1;
     }
 
     /** 1 if the slot is taken by another key, or else 0. */
@@ -244,25 +270,36 @@ final class Delta implements AutoCloseable {
     void apply(Entries entries, long[] edits, int sign) {
         Prefetch prefetch = new Prefetch();
         long[] found = new long[Math.min(BATCH, entries.size())];
+        // Otherwise the first keys would fill their end of the table before it grows.
+        makeRoomFor(likelyNewRows(entries));
         for (int start = 0, end; start < entries.size(); start = end) {
-            end = entries.rowEnd(Math.min(entries.size(), start + BATCH) - 1);
-            int count = Math.min(BATCH, end - start);
-            while (4L * (rowCount + count) > 3L * slotCount) {
-                growSlots();
-            }
-            findAll(entries.keys.values, start, start + count, prefetch, found);
-            prefetchRows(found, count, prefetch);
-            for (int from = start, to; from < end; from = to) {
-                to = entries.rowEnd(from);
-                long key = entries.key(from);
-                // A new row of this batch may have taken the slot that was free.
-                long slot = oneIfOthers(found[from - start], key) == 0 ? found[from - start] : find(key);
-                if (to - from > 1 || !insert(slot, key, entries.neighbour(from), edits[from])) {
-                    apply(slot, key, entries.neighbours.values, edits, from, to);
-                }
-                Raw.setInt(row(slot), (int) netChange(slot) + sign * (to - from));
-            }
+            end = Math.min(entries.size(), start + BATCH);
+            makeRoomFor(end - start);
+            findAll(entries.keys.values, start, end, prefetch, found);
+            prefetchRows(found, end - start, prefetch);
+            end = applyFound(entries, edits, sign, start, end, found);
         }
+    }
+
+    /** Returns where it has stopped, which may be past the end, since it finishes a row that is not short. */
+    private int applyFound(Entries entries, long[] edits, int sign, int start, int end, long[] found) {
+        int next = start;
+        while (next < end) {
+            long key = entries.key(next);
+            // A new row of this batch may have taken the slot that was free.
+            long slot = oneIfOthers(found[next - start], key) == 0 ? found[next - start] : find(key);
+            int count = 1;
+            // A short row takes its entries one by one, since a branch on their number would often be mispredicted.
+            if (size(slot) > SHORT_ROW && entries.rowEnd(next) > next + 1
+                    || !insert(slot, key, entries.neighbour(next), edits[next])) {
+                count = entries.rowEnd(next) - next;
+                apply(slot, key, entries.neighbours.values, edits, next, next + count);
+            }
+            long row = row(slot);
+            Raw.setInt(row, Raw.getInt(row) + sign * count);
+            next += count;
+        }
+        return next;
     }
 
     /** Adds the keys in a range, in any order. If there are many more than wanted, it ends the range sooner, and says where. */
@@ -270,8 +307,8 @@ final class Delta implements AutoCloseable {
         LongList found = new LongList();
         long end = last;
         for (int place = 0; place < slotCount; place++) {
-            long key = keyAt(firstSlot(place));
-            if (size(firstSlot(place)) > 0 && key >= first && key <= end) {
+            long key = keyAt(slotAt(place));
+            if (size(slotAt(place)) > 0 && key >= first && key <= end) {
                 found.add(key);
                 if (found.size > 2L * wanted) {
                     Arrays.sort(found.values, 0, found.size);
@@ -287,8 +324,8 @@ final class Delta implements AutoCloseable {
     long[] sortedKeys() {
         LongList keys = new LongList();
         for (int place = 0; place < slotCount; place++) {
-            if (size(firstSlot(place)) > 0) {
-                keys.add(keyAt(firstSlot(place)));
+            if (size(slotAt(place)) > 0) {
+                keys.add(keyAt(slotAt(place)));
             }
         }
         long[] sorted = keys.toArray();
@@ -339,7 +376,7 @@ final class Delta implements AutoCloseable {
         }
         // A free slot has no room.
         if (size == (room(size) & -offset(slot) >> 31)) {
-            move(slot, size + 1);
+            move(slot, key, size + 1);
             Raw.set(slot, key);
         }
         long first = cell(slot, 0);
@@ -366,7 +403,7 @@ final class Delta implements AutoCloseable {
         }
         int size = size(slot);
         if (offset(slot) == 0 || size + to - from > room(size)) {
-            move(slot, size + to - from);
+            move(slot, key, size + to - from);
         }
         int taken = words(size + to - from);
         int tail = tailSize(slot);
@@ -413,7 +450,7 @@ final class Delta implements AutoCloseable {
         rows = memory.allocate((long) rowWords * WORD_BYTES);
         usedWords = 1;
         for (int place = 0; place < slotCount; place++) {
-            long slot = firstSlot(place);
+            long slot = slotAt(place);
             if (offset(slot) != 0) {
                 long row = narrow + (long) WORD_BYTES * offset(slot);
                 place(slot, usedWords, size(slot));
@@ -433,7 +470,7 @@ final class Delta implements AutoCloseable {
     private long liveWords() {
         long live = 0;
         for (int place = 0; place < slotCount; place++) {
-            live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
+            live += (long) Integer.signum(offset(slotAt(place))) * words(size(slotAt(place)));
         }
         return live;
     }
@@ -484,7 +521,7 @@ final class Delta implements AutoCloseable {
     }
 
     /** Gives the row a place for this many neighbours. */
-    private void move(long slot, int size) {
+    private void move(long slot, long key, int size) {
         int words = words(size);
         int offset = vacated[sizeClass(size)];
         if (offset != 0) {
@@ -499,6 +536,7 @@ final class Delta implements AutoCloseable {
         }
         if (offset(slot) == 0) {
             rowCount++;
+            crowding = Math.max(0, crowding + detour(slot, key) - USUAL_DETOUR);
             Raw.setInt(address(offset), 0);
         } else {
             copyRow(slot, address(offset));
@@ -524,12 +562,42 @@ final class Delta implements AutoCloseable {
         }
     }
 
-    private void growSlots() {
+    /** From a sample, unless there is room for all. */
+    private int likelyNewRows(Entries entries) {
+        if (isRoomFor(entries.size(), slotCount)) {
+            return 0;
+        }
+        int step = Math.ceilDiv(entries.size(), BATCH);
+        int newRows = 0;
+        for (int i = 0; i < entries.size(); i += step) {
+            boolean beginsRow = i == 0 || entries.key(i - 1) != entries.key(i);
+            newRows += beginsRow && offset(find(entries.key(i))) == 0 ? step : 0;
+        }
+        return newRows;
+    }
+
+    private boolean isRoomFor(int newRows, int count) {
+        return 4 * ((long) rowCount + newRows) <= 3L * count;
+    }
+
+    private void makeRoomFor(int newRows) {
+        int count = slotCount;
+        while (!isRoomFor(newRows, count)) {
+            count = Math.max(MIN_SLOTS, Math.multiplyExact(count, 2));
+        }
+        boolean scatters = crowding > MAX_CROWDING && spread != SCATTERING;
+        if (scatters || count > slotCount) {
+            spread = scatters ? SCATTERING : spread;
+            moveSlots(count);
+        }
+    }
+
+    private void moveSlots(int count) {
         long old = slots;
         int oldCount = slotCount;
-        int count = Math.max(MIN_SLOTS, Math.multiplyExact(slotCount, 2));
         slots = memory.allocate((long) count * SLOT_BYTES);
         slotCount = count;
+        slotShift = Long.SIZE - Integer.numberOfTrailingZeros(count);
         for (long slot = old; slot < old + (long) oldCount * SLOT_BYTES; slot += SLOT_BYTES) {
             if (offset(slot) != 0) {
                 long target = find(keyAt(slot));
@@ -562,8 +630,8 @@ final class Delta implements AutoCloseable {
         for (int start = 0; start < slotCount; start += BATCH) {
             int count = 0;
             for (int place = start; place < Math.min(slotCount, start + BATCH); place++) {
-                batch[count] = firstSlot(place);
-                count += -offset(firstSlot(place)) >>> 31;
+                batch[count] = slotAt(place);
+                count += -offset(slotAt(place)) >>> 31;
             }
             prefetchRows(batch, count, prefetch);
             for (int i = 0; i < count; i++) {
@@ -608,9 +676,13 @@ final class Delta implements AutoCloseable {
         return 2 * Integer.numberOfLeadingZeros(room(size) + 1) + Integer.bitCount(room(size) + 1) - 1;
     }
 
-    /** Where a search for the key begins. By its top bits, a sorted batch would pile up at one end of a small table. */
-    private long firstSlot(long key) {
-        return slots + (key & slotCount - 1) * SLOT_BYTES;
+    /** Where a search for the key begins. */
+    private int firstPlace(long key) {
+        return (int) (key * spread >>> slotShift);
+    }
+
+    private long slotAt(int place) {
+        return slots + (long) (place & slotCount - 1) * SLOT_BYTES;
     }
 
     private long address(int offset) {

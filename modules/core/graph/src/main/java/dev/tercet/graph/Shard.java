@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard implements AutoCloseable {
     private record Frozen(Delta delta, FileIdentity identity, Digest digest) {}
 
-    private static final Delta NO_DELTA = new Delta();
+    private static final Delta NO_DELTA = new Delta(1);
 
     private final PageCache cache;
     private FileRows stored;
@@ -47,7 +47,7 @@ public final class Shard implements AutoCloseable {
         this.cache = cache;
         stored = new FileRows(file, cache);
         halves = new HalfPages(file);
-        active = new Delta();
+        active = new Delta(file.identity().sharding().shards());
         digest = layer.span.after();
     }
 
@@ -121,7 +121,7 @@ public final class Shard implements AutoCloseable {
         }
         FileIdentity old = file().identity();
         frozen = new Frozen(active, new FileIdentity(old.sharding(), old.shard(), old.duty(), epoch), digest);
-        active = new Delta();
+        active = new Delta(old.sharding().shards());
     }
 
     /**

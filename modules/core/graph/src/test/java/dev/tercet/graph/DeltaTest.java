@@ -16,7 +16,7 @@ class DeltaTest {
     /** Only a delta of some megabytes grows in place, and the simulation's are far smaller. */
     @Test
     void aLargeDeltaKeepsItsRowsWhileNewOnesComeAndOldOnesGrow() {
-        try (Delta delta = new Delta()) {
+        try (Delta delta = new Delta(1)) {
             for (int wave = 1; wave <= WAVES; wave++) {
                 Entries entries = new Entries();
                 for (long key = 1; key <= (long) wave * KEYS_PER_WAVE; key++) {
@@ -39,6 +39,26 @@ class DeltaTest {
         }
     }
 
+    /** A sweep's keys fill only a stretch of the shard, so slots in their order would all collide. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 1L << 25, Sharding.KEY_MASK / 50_000})
+    void keysStayNearTheirFirstSlotsHoweverCloseTheyLie(long step) {
+        try (Delta delta = new Delta(1)) {
+            Entries entries = new Entries();
+            LongStream.range(0, 50_000).forEach(i -> entries.add(i * step, 7));
+            long[] edits = new long[entries.size()];
+            Arrays.fill(edits, Value.gain(Value.NONE));
+            delta.apply(entries, edits, 1);
+
+            long detours = 0;
+            for (long key : entries.keys.toArray()) {
+                assertThat(delta.netChange(delta.find(key))).isOne();
+                detours += delta.detour(delta.find(key), key);
+            }
+            assertThat(detours).isLessThan(10L * entries.size());
+        }
+    }
+
     /** One row is long enough to have a tail. With many dates, the cells are widened on the way. */
     @ParameterizedTest
     @ValueSource(ints = {3, 1_000_000})
@@ -46,7 +66,7 @@ class DeltaTest {
         Random random = new Random(dates);
         long[][] truth = new long[40][3_000];
         long[] neighbours = LongStream.rangeClosed(1, 3_000).toArray();
-        try (Delta delta = new Delta()) {
+        try (Delta delta = new Delta(1)) {
             for (int wave = 0; wave < 40; wave++) {
                 Entries entries = new Entries();
                 LongList edits = new LongList();
