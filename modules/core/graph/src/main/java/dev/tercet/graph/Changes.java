@@ -39,6 +39,16 @@ public final class Changes {
         void change(long key, long neighbour, long change);
     }
 
+    /** Decodes one record after another into the same memory, so each holds only until the next. */
+    public static final class Reader {
+        private final Entries entries = new Entries();
+
+        public Changes read(byte[] bytes, int offset, int length) {
+            entries.keys.size = entries.neighbours.size = 0;
+            return decode(new Wire.Reader(bytes, offset, length), entries);
+        }
+    }
+
     private final int shard;
     private final HalfEpoch half;
     private final Cause cause;
@@ -50,10 +60,12 @@ public final class Changes {
     private final byte[] ages;
 
     private final ValueList values;
-    private final long sum;
     private final int size;
     /** If it is there, it stands in for the entries, ages and values, which are then empty. */
     private final @Nullable Supplier<byte[]> packed;
+
+    /** 0 until it is first needed, since many readers of the log never ask. */
+    private volatile long sum;
 
     Changes(int shard, HalfEpoch half, Cause cause, long duty, long checksumBefore, Entries entries) {
         this(shard, half, cause, duty, checksumBefore, entries, ValueList.EMPTY);
@@ -80,7 +92,6 @@ public final class Changes {
         this.duty = duty;
         this.checksumBefore = checksumBefore;
         this.entries = entries;
-        sum = (isOfAges() ? 0 : sumOfEntries()) + (isOfAges() || values.hasAges() ? sumOfAges() : 0);
         size = entries.size();
         packed = null;
     }
@@ -92,7 +103,7 @@ public final class Changes {
         cause = whole.cause;
         duty = whole.duty;
         checksumBefore = whole.checksumBefore;
-        sum = whole.sum;
+        sum = whole.sum();
         size = whole.size;
         entries = new Entries();
         ages = new byte[0];
@@ -259,7 +270,14 @@ public final class Changes {
     }
 
     public static Changes decode(byte[] bytes) {
-        Wire.Reader in = new Wire.Reader(bytes);
+        return decode(bytes, 0, bytes.length);
+    }
+
+    public static Changes decode(byte[] bytes, int offset, int length) {
+        return decode(new Wire.Reader(bytes, offset, length), new Entries());
+    }
+
+    private static Changes decode(Wire.Reader in, Entries entries) {
         int shard = (int) in.field(Short.BYTES);
         HalfEpoch half = HalfEpoch.at(in.field(Long.BYTES));
         int cause = (int) in.field(1);
@@ -267,7 +285,6 @@ public final class Changes {
         long duty = in.field(Long.BYTES);
         long checksumBefore = in.field(Long.BYTES);
         long size = in.field(Integer.BYTES);
-        Entries entries = new Entries();
         in.list(size, entries.keys);
         in.list(size, entries.neighbours);
         byte[] ages = new byte[cause == Cause.AGES.ordinal() ? 2 * entries.size() : 0];
@@ -297,11 +314,14 @@ public final class Changes {
     }
 
     public long checksumAfter() {
-        return checksumBefore + sign() * sum;
+        return checksumBefore + sign() * sum();
     }
 
     /** Of the entries' hashes. */
     long sum() {
+        if (sum == 0) {
+            sum = (isOfAges() ? 0 : sumOfEntries()) + (isOfAges() || values.hasAges() ? sumOfAges() : 0);
+        }
         return sum;
     }
 

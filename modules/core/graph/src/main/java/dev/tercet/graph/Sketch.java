@@ -153,8 +153,12 @@ public final class Sketch {
         if (changes.isMove()) {
             return new Split(changes, all, values, new Entries());
         }
-        Entries first = new Entries(all.size());
-        Entries second = new Entries(all.size());
+        int firsts = 0;
+        for (int i = 0; i < all.size(); i++) {
+            firsts += oneIfFirst(sharding, all.key(i), all.neighbour(i));
+        }
+        Entries first = new Entries(firsts + 1);
+        Entries second = new Entries(all.size() - firsts + 1);
         for (int i = 0; i < all.size(); i++) {
             int isFirst = oneIfFirst(sharding, all.key(i), all.neighbour(i));
             values[first.size()] = values[i];

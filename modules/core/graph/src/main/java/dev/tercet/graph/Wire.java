@@ -209,8 +209,13 @@ final class Wire {
         private int at;
 
         Reader(byte[] bytes) {
+            this(bytes, 0, bytes.length);
+        }
+
+        Reader(byte[] bytes, int offset, int length) {
             this.bytes = bytes;
-            end = bytes.length - PADDING;
+            at = offset;
+            end = offset + length - PADDING;
             Corrupt.unless(field(1) == VERSION, "a message is in an unknown format");
         }
 

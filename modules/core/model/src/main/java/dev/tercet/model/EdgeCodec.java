@@ -36,6 +36,11 @@ public final class EdgeCodec {
         void edge(long smaller, long larger);
     }
 
+    public interface BlockVisitor {
+        /** The arrays are used again for the next block. */
+        void edges(long[] smallers, long[] largers, int count);
+    }
+
     private record Head(int count, int date) {}
 
     private final Homes homes;
@@ -87,17 +92,21 @@ public final class EdgeCodec {
 
     /** Visits the edges that {@link #decode} would append. */
     public static void forEach(byte[] payload, long classes, Visitor visitor) {
-        forEachByDate(payload, classes, _ -> visitor);
+        forEachByDate(payload, classes, _ -> (smallers, largers, count) -> {
+            for (int i = 0; i < count; i++) {
+                visitor.edge(smallers[i], largers[i]);
+            }
+        });
     }
 
-    /** The same, with a visitor for the date of each section. */
-    public static void forEachByDate(byte[] payload, long classes, IntFunction<Visitor> visitors) {
-        long[] gaps = new long[Math.min(count(payload, classes), BLOCK_EDGES)];
-        long[] offsets = new long[gaps.length];
+    /** The same in blocks, with a visitor for the date of each section. */
+    public static void forEachByDate(byte[] payload, long classes, IntFunction<BlockVisitor> visitors) {
+        long[] smallers = new long[Math.min(count(payload, classes), BLOCK_EDGES)];
+        long[] largers = new long[smallers.length];
         Sections.forEach(payload, classes, (_, bytes, offset, length) -> {
             Bits.Reader in = new Bits.Reader(bytes, offset, length);
             Head head = readHead(in, length);
-            readBlocks(in, head.count, gaps, offsets, visitors.apply(head.date));
+            readBlocks(in, head.count, smallers, largers, visitors.apply(head.date));
         });
     }
 
@@ -169,26 +178,28 @@ public final class EdgeCodec {
         return new Head((int) count, version == DATED && date == 0 ? AT_STAMP : (int) Math.min(date, AT_STAMP));
     }
 
-    private static void readBlocks(Bits.Reader in, int count, long[] gaps, long[] offsets, Visitor visitor) {
+    private static void readBlocks(Bits.Reader in, int count, long[] smallers, long[] largers, BlockVisitor visitor) {
         long smaller = in.readNumber();
-        long previousLarger = 0;
+        long larger = 0;
         for (int left = count; left > 0; left -= BLOCK_EDGES) {
             int size = Math.min(left, BLOCK_EDGES);
-            in.readColumn(gaps, size);
-            long leastLarger = smaller + gaps[0] + in.readNumber();
-            in.readColumn(offsets, size);
+            in.readColumn(smallers, size);
+            long leastLarger = smaller + smallers[0] + in.readNumber();
+            in.readColumn(largers, size);
+            // It is negative after any fault. A branch on a gap of 0 would often be mispredicted.
+            long faults = 0;
             for (int i = 0; i < size; i++) {
-                smaller += gaps[i];
-                long larger = leastLarger + offsets[i];
-                if (smaller < 1
-                        || larger <= smaller
-                        || larger > Numbers.MAX
-                        || gaps[i] == 0 && larger <= previousLarger) {
-                    throw Bits.corrupt("an edge is out of range or out of order");
-                }
-                visitor.edge(smaller, larger);
-                previousLarger = larger;
+                long gap = smallers[i];
+                long next = leastLarger + largers[i];
+                smaller += gap;
+                faults |= smaller - 1 | next - smaller - 1 | Numbers.MAX - next | gap - 1 & next - larger - 1;
+                smallers[i] = smaller;
+                largers[i] = larger = next;
             }
+            if (faults < 0) {
+                throw Bits.corrupt("an edge is out of range or out of order");
+            }
+            visitor.edges(smallers, largers, size);
         }
         if (!in.isAtEnd()) {
             throw Bits.corrupt("bytes follow the last edge");

@@ -13,9 +13,14 @@ public final class Edges {
 
     /** Takes over an array of first, second, first, second and so on. */
     public static Edges wrap(long... ends) {
+        return wrap(ends, ends.length / 2);
+    }
+
+    /** The same for the array's first pairs. */
+    public static Edges wrap(long[] ends, int size) {
         Edges edges = new Edges(0);
         edges.ends = ends;
-        edges.size = ends.length / 2;
+        edges.size = size;
         return edges;
     }
 

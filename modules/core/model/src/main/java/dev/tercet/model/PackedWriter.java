@@ -3,6 +3,7 @@ package dev.tercet.model;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /** Appends small non-negative numbers to a growing array, for {@link PackedReader}. */
 public final class PackedWriter {
@@ -68,6 +69,14 @@ public final class PackedWriter {
 
     public byte[] toArray() {
         return Arrays.copyOf(bytes, size);
+    }
+
+    /** What they have written, one after the other. */
+    public static byte[] join(List<PackedWriter> pieces) {
+        PackedWriter all =
+                new PackedWriter(pieces.stream().mapToInt(PackedWriter::size).sum());
+        pieces.forEach(all::append);
+        return all.bytes;
     }
 
     private void reserve(int more) {

@@ -94,7 +94,7 @@ class EdgeCodecTest {
                 Sections.ALL);
         List<Integer> found = new ArrayList<>();
 
-        EdgeCodec.forEachByDate(payload, Sections.ALL, date -> (_, _) -> found.add(date));
+        EdgeCodec.forEachByDate(payload, Sections.ALL, date -> (_, _, _) -> found.add(date));
 
         assertThat(found).isEqualTo(dates);
         assertThat(HexFormat.of().formatHex(payload))

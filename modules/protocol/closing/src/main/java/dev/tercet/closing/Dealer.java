@@ -114,7 +114,11 @@ final class Dealer implements Share.Dealer {
                     _ -> Stream.generate(() -> new Packer(date, expected))
                             .limit(grouping.groups())
                             .toArray(Packer[]::new));
-            return (smaller, larger) -> byPart[grouping.groupOf(smaller)].add(smaller, larger);
+            return (smallers, largers, size) -> {
+                for (int i = 0; i < size; i++) {
+                    byPart[grouping.groupOf(smallers[i])].add(smallers[i], largers[i]);
+                }
+            };
         });
         List<List<Packer>> shares = IntStream.range(0, grouping.groups())
                 .mapToObj(part ->
@@ -129,17 +133,15 @@ final class Dealer implements Share.Dealer {
     }
 
     private static byte[] pack(List<Erasure> erasures, int load, List<Packer> runs) {
-        PackedWriter out = new PackedWriter(32
-                        + runs.stream().mapToInt(run -> 16 + run.records.size()).sum())
-                .varint(erasures.size());
+        PackedWriter head = new PackedWriter(16).varint(erasures.size());
         erasures.forEach(
-                erasure -> out.varint(erasure.number()).varint(erasure.steps()).varint(erasure.endsSurges() ? 1 : 0));
-        out.varint(load);
-        runs.forEach(run -> out.varint(run.date)
-                .varint(run.count)
-                .varint(run.records.size())
-                .append(run.records));
-        return out.toArray();
+                erasure -> head.varint(erasure.number()).varint(erasure.steps()).varint(erasure.endsSurges() ? 1 : 0));
+        List<PackedWriter> pieces = new ArrayList<>(List.of(head.varint(load)));
+        for (Packer run : runs) {
+            pieces.add(new PackedWriter(16).varint(run.date).varint(run.count).varint(run.records.size()));
+            pieces.add(run.records);
+        }
+        return PackedWriter.join(pieces);
     }
 
     /** Writes one run. */

@@ -55,21 +55,28 @@ record LogRecords(int salt) {
 
     /** The records for the epochs after the given one, through the chunk's last. */
     byte[] encode(long after, Chunk chunk) {
+        return Pieces.concatenate(encodeInPieces(after, chunk));
+    }
+
+    /** The same as a header, a payload, the next header and so on. The payloads are not copied. */
+    List<byte[]> encodeInPieces(long after, Chunk chunk) {
         List<Chunk.Item> items = new ArrayList<>(chunk.items());
         if (items.isEmpty() || items.getLast().epoch() < chunk.through()) {
             items.add(new Chunk.Item(chunk.through(), new byte[0]));
         }
-        ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(HEADER_BYTES * (long) items.size() + chunk.bytes()));
+        List<byte[]> pieces = new ArrayList<>();
         long previous = after;
         for (Chunk.Item item : items) {
-            int at = out.position();
-            out.putLong(previous)
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
+                    .putLong(previous)
                     .putLong(item.epoch())
                     .putInt(item.payload().length)
                     .putInt(Crc.of(item.payload()));
-            out.putInt(salt ^ Crc.of(out.array(), at, CHECKED_BYTES)).put(item.payload());
+            pieces.add(header.putInt(salt ^ Crc.of(header.array(), 0, CHECKED_BYTES))
+                    .array());
+            pieces.add(item.payload());
             previous = item.epoch();
         }
-        return out.array();
+        return pieces;
     }
 }

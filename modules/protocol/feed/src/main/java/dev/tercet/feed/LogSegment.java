@@ -16,6 +16,9 @@ final class LogSegment {
 
     private static final int SCAN_BYTES = 1 << 20;
 
+    /** Larger pieces are written as they are, since joining them would cost more than further writes. */
+    private static final int MAX_JOINED_BYTES = 16 << 10;
+
     /** Records that follow each other in the file, with no epoch missing between them. */
     private record Run(long after, long through, long offset, int length) {
         long end() {
@@ -94,14 +97,14 @@ final class LogSegment {
     /** After a failure the same chunk may be appended again. */
     void append(long after, Chunk chunk) {
         long offset = bytes;
-        byte[] records = folder.withFile(
-                name, file -> write(file, offset, folder.records().encode(after, chunk)));
-        for (int at = 0; at < records.length; ) {
-            LogRecords.Header header = folder.records().header(records, at).orElseThrow();
-            index(header, offset + at);
-            at += header.recordBytes();
+        List<byte[]> pieces = folder.withFile(
+                name, file -> write(file, offset, folder.records().encodeInPieces(after, chunk)));
+        for (int piece = 0; piece < pieces.size(); piece += 2) {
+            LogRecords.Header header =
+                    folder.records().header(pieces.get(piece), 0).orElseThrow();
+            index(header, bytes);
+            bytes += header.recordBytes();
         }
-        bytes = offset + records.length;
     }
 
     /**
@@ -126,12 +129,16 @@ final class LogSegment {
     }
 
     /** Cuts off only what a failed attempt left: the offset is never below the size that the file had when it was opened. */
-    private static byte[] write(Disk.File file, long offset, byte[] records) {
+    private static List<byte[]> write(Disk.File file, long offset, List<byte[]> pieces) {
         if (file.size() > offset) {
             file.truncate(offset);
         }
-        file.append(records, 0, records.length);
-        return records;
+        boolean areLarge =
+                pieces.stream().mapToInt(piece -> piece.length).average().orElse(0) > MAX_JOINED_BYTES;
+        for (byte[] piece : areLarge ? pieces : List.of(Pieces.concatenate(pieces))) {
+            file.append(piece, 0, piece.length);
+        }
+        return pieces;
     }
 
     private Chunk decode(byte[] records, long after, int maxBytes) {

@@ -57,15 +57,20 @@ final class Pieces {
         return new Chunk(piece.through(), whole);
     }
 
+    static byte[] concatenate(List<byte[]> pieces) {
+        ByteBuffer whole = ByteBuffer.allocate(
+                Math.toIntExact(pieces.stream().mapToLong(piece -> piece.length).sum()));
+        pieces.forEach(whole::put);
+        return whole.array();
+    }
+
     boolean isMidEpoch() {
         return !unfinished.isEmpty();
     }
 
     private byte[] takeUnfinished() {
-        ByteBuffer whole = ByteBuffer.allocate(
-                unfinished.stream().mapToInt(some -> some.length).sum());
-        unfinished.forEach(whole::put);
+        byte[] whole = concatenate(unfinished);
         unfinished.clear();
-        return whole.array();
+        return whole;
     }
 }

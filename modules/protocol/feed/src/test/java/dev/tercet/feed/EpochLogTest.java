@@ -44,6 +44,32 @@ class EpochLogTest {
         return epochs;
     }
 
+    /** Large payloads are written apart from their headers. */
+    @Test
+    void largeAndSmallEpochsAreReadBackBeforeAndAfterARestart() {
+        byte[] body = new byte[200_000];
+        new SplittableRandom(1).nextBytes(body);
+        byte[] large = Sections.of(1, body, body.length);
+        Chunk.Item small = chunk(2).items().getFirst();
+        try (World world = new World(1, Topologies.of(2, 1)).bootAll()) {
+            Machine machine = world.machine("a-1");
+            machine.run(() -> {
+                EpochLog log = open(machine);
+                log.append(new Chunk(30, List.of(new Chunk.Item(1, large), small, new Chunk.Item(4, large))));
+                log.append(chunk(31));
+                for (EpochLog reader : List.of(log, open(machine))) {
+                    assertThat(reader.read(0, 1 << 20).items())
+                            .extracting(Chunk.Item::payload)
+                            .containsExactly(
+                                    large,
+                                    small.payload(),
+                                    large,
+                                    chunk(31).items().getFirst().payload());
+                }
+            });
+        }
+    }
+
     @Test
     void powerLossKeepsAllThatWasSyncedAndHidesNoGap() {
         for (long seed = 0; seed < 50; seed++) {

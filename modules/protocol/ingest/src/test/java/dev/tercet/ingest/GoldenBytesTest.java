@@ -60,7 +60,7 @@ class GoldenBytesTest {
                         + "0041040000"));
         assertThat(stored.advance()).isEqualTo(advance);
         List<Integer> dates = new ArrayList<>();
-        EdgeCodec.forEachByDate(stored.edges(), Sections.ALL, date -> (_, _) -> dates.add(date));
+        EdgeCodec.forEachByDate(stored.edges(), Sections.ALL, date -> (_, _, _) -> dates.add(date));
         assertThat(dates).containsExactly(Dates.live(Dates.of(1_800_000_000_000L)), EdgeCodec.AT_STAMP);
 
         var read = OffsetTable.decode(golden(

@@ -2,6 +2,7 @@ package dev.tercet.store;
 
 import dev.tercet.graph.Changes;
 import dev.tercet.model.Sections;
+import dev.tercet.model.Workers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * An epoch's payload in a change log: one of {@link Sections} for each {@link Changes}, in the order of their
@@ -19,8 +19,10 @@ import java.util.function.Supplier;
 final class ChangeCodec {
     private ChangeCodec() {}
 
-    static byte[] encode(List<Changes> changes) {
-        List<byte[]> bodies = changes.stream().map(Changes::encode).toList();
+    static byte[] encode(List<Changes> changes, Workers workers) {
+        List<byte[]> bodies = Arrays.asList(new byte[changes.size()][]);
+        workers.forInput(changes.stream().mapToLong(Changes::size).sum())
+                .forEach(changes.size(), i -> bodies.set(i, changes.get(i).encode()));
         ByteBuffer payload = ByteBuffer.allocate(Math.toIntExact(bodies.stream()
                 .mapToLong(body -> Sections.HEADER_BYTES + body.length)
                 .sum()));
@@ -32,28 +34,37 @@ final class ChangeCodec {
 
     /** @param looseEntries the changes that come after so many entries stay {@link Changes#packed} in the payload */
     static List<Changes> decode(byte[] payload, Collection<Integer> shards, long looseEntries) {
-        long tags = 0;
-        for (int shard : shards) {
-            tags |= 1L << (shard % Long.SIZE);
-        }
         List<Changes> changes = new ArrayList<>();
         long[] entries = {0};
-        Sections.forEach(payload, tags, (_, bytes, offset, length) -> {
-            Supplier<byte[]> body = () -> Arrays.copyOfRange(bytes, offset, offset + length);
-            Changes ofShard = Changes.decode(body.get());
+        Sections.forEach(payload, tagsOf(shards), (_, bytes, offset, length) -> {
+            Changes ofShard = Changes.decode(bytes, offset, length);
             if (shards.contains(ofShard.shard())) {
                 entries[0] += ofShard.size();
-                changes.add(entries[0] > looseEntries ? ofShard.packedIn(body) : ofShard);
+                changes.add(
+                        entries[0] > looseEntries
+                                ? ofShard.packedIn(() -> Arrays.copyOfRange(bytes, offset, offset + length))
+                                : ofShard);
             }
         });
         return changes;
+    }
+
+    /** @param visitor must not keep the changes, whose memory the next ones take */
+    static void forEach(byte[] payload, Collection<Integer> shards, Consumer<Changes> visitor) {
+        Changes.Reader reader = new Changes.Reader();
+        Sections.forEach(payload, tagsOf(shards), (_, bytes, offset, length) -> {
+            Changes ofShard = reader.read(bytes, offset, length);
+            if (shards.contains(ofShard.shard())) {
+                visitor.accept(ofShard);
+            }
+        });
     }
 
     /** Visits only the changes that lower dates. Most epochs have none, and then nothing is decoded. */
     static void forEachLowering(byte[] payload, Consumer<Changes> visitor) {
         Sections.forEach(payload, Sections.ALL, (_, bytes, offset, length) -> {
             if (Changes.lowersDates(bytes, offset)) {
-                visitor.accept(Changes.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+                visitor.accept(Changes.decode(bytes, offset, length));
             }
         });
     }
@@ -66,10 +77,18 @@ final class ChangeCodec {
         return Arrays.equals(one, other) || checksumsAfter(one).equals(checksumsAfter(other));
     }
 
+    private static long tagsOf(Collection<Integer> shards) {
+        long tags = 0;
+        for (int shard : shards) {
+            tags |= 1L << (shard % Long.SIZE);
+        }
+        return tags;
+    }
+
     private static Map<Integer, Long> checksumsAfter(byte[] payload) {
         Map<Integer, Long> byShard = new TreeMap<>();
         Sections.forEach(payload, Sections.ALL, (_, bytes, offset, length) -> {
-            Changes changes = Changes.decode(Arrays.copyOfRange(bytes, offset, offset + length));
+            Changes changes = Changes.decode(bytes, offset, length);
             byShard.put(changes.shard(), changes.checksumAfter());
         });
         return byShard;

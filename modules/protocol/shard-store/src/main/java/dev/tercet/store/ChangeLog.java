@@ -26,6 +26,7 @@ final class ChangeLog implements FeedSource {
     private final StoreTuning tuning;
     private final int chunkBytes;
     private final long recentBytes;
+    private final long latestBytes;
     private final EpochLog log;
     private final LogRepair repair;
     private final EpochBuffer recent;
@@ -37,6 +38,8 @@ final class ChangeLog implements FeedSource {
         tuning = platform.tuning().store();
         chunkBytes = platform.tuning().feed().chunkBytes;
         recentBytes = Math.min(tuning.recentBytes, platform.memoryBytes() / tuning.recentDivisor);
+        latestBytes = Math.max(
+                recentBytes, Math.min(tuning.latestBytes, platform.heap().heapBytes() / tuning.recentDivisor));
         long start = platform.scheduler().offload(() -> platform.disk().list(folder)).stream()
                 .filter(name -> name.matches("\\d{1,18}(\\..+)?"))
                 .mapToLong(name -> Long.parseLong(name.replaceFirst("\\..+", "")))
@@ -111,7 +114,8 @@ final class ChangeLog implements FeedSource {
     void append(Chunk chunk) {
         log.append(chunk);
         recent.append(chunk);
-        recent.shrink(recentBytes, chunk.through());
+        recent.shrink(recentBytes, chunk.through() - tuning.latestEpochs);
+        recent.shrink(latestBytes, chunk.through());
         recent.dropThrough(chunk.through() - tuning.recentEpochs);
     }
 

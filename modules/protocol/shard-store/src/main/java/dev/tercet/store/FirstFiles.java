@@ -13,6 +13,7 @@ import dev.tercet.model.Dates;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
 import dev.tercet.model.Sweep;
+import dev.tercet.model.Workers;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
@@ -121,7 +122,9 @@ public final class FirstFiles {
             long renewedAt = epoch + 1 + identity.shard() % record.settings().shardsPerPart();
             renewals.after(identity, writer.finish(), renewedAt)
                     .ifPresent(changes -> logs.computeIfAbsent(part, _ -> new ConcurrentSkipListMap<>())
-                            .put(renewedAt, new Chunk.Item(renewedAt, ChangeCodec.encode(List.of(changes)))));
+                            .put(
+                                    renewedAt,
+                                    new Chunk.Item(renewedAt, ChangeCodec.encode(List.of(changes), Workers.ONE))));
             drafts.forEach(Draft::finish);
         }
 

@@ -266,7 +266,9 @@ public final class PartStore implements AutoCloseable {
     public int commit(long epoch) {
         Replica replica = whole();
         List<Changes> staged = replica.shards.staged();
-        byte[] payload = staged.isEmpty() ? new byte[0] : scheduler.offload(() -> ChangeCodec.encode(staged));
+        byte[] payload = staged.isEmpty()
+                ? new byte[0]
+                : scheduler.offload(() -> ChangeCodec.encode(staged, node.platform.workers()));
         commit(replica, epoch, payload);
         return payload.length;
     }
@@ -341,14 +343,15 @@ public final class PartStore implements AutoCloseable {
     }
 
     /**
-     * Visits some shards' changes in the order of the log. The visitor runs offloaded, while epochs go on.
+     * Visits some shards' changes in the order of the log. The visitor runs offloaded, while epochs go on, and must not
+     * keep them.
      *
      * @throws TercetException HISTORY_GONE if the log starts too late
      */
     public void scan(long after, long through, IntPredicate shards, Read read, Consumer<Changes> visitor) {
         List<Integer> wanted = shape.shards().stream().filter(shards::test).toList();
         scanLog(after, through, read, payload -> {
-            ChangeCodec.decode(payload, wanted, node.tuning.looseEntries).forEach(visitor);
+            ChangeCodec.forEach(payload, wanted, visitor);
             return (long) payload.length * wanted.size() / shape.shards().size();
         });
     }

@@ -1,7 +1,6 @@
 package dev.tercet.store;
 
 import dev.tercet.feed.Chunk;
-import dev.tercet.graph.Changes;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Collection;
@@ -64,7 +63,7 @@ record RunningSums(Map<Integer, Sum> byShard) {
                 .filter(entry -> entry.getValue().epoch < item.epoch())
                 .map(Map.Entry::getKey)
                 .toList();
-        for (Changes changes : ChangeCodec.decode(item.payload(), behind, 0)) {
+        ChangeCodec.forEach(item.payload(), behind, changes -> {
             Sum before =
                     Objects.requireNonNull(sums.put(changes.shard(), new Sum(item.epoch(), changes.checksumAfter())));
             if (before.checksum != changes.checksumBefore()) {
@@ -74,7 +73,7 @@ record RunningSums(Map<Integer, Sum> byShard) {
                                 ErrorCode.CORRUPT,
                                 "the changes of epoch " + item.epoch() + " do not continue shard " + changes.shard()));
             }
-        }
+        });
         return new RunningSums(sums).unchangedThrough(item.epoch());
     }
 

@@ -24,7 +24,7 @@ final class Table implements AutoCloseable {
     static final int GROUP_SHARDS = 2;
 
     private static final int GROUPS = SHARDS / GROUP_SHARDS;
-    private static final int LEAST_USUAL_ROW_BYTES = 3;
+    private static final int LEAST_USUAL_ROW_BYTES = 2;
 
     /** Credits take four times as much heap once they are unpacked. Twice as many are read once for each few shards. */
     private static final int UNPACKED_BYTES = 2 << 20;

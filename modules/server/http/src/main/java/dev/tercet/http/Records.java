@@ -42,10 +42,7 @@ final class Records implements RecordSink {
     }
 
     Edges toEdges() {
-        if (ends.length != 2 * size) {
-            ends = Arrays.copyOf(ends, 2 * size);
-        }
-        return Edges.wrap(ends);
+        return Edges.wrap(ends, size);
     }
 
     private void grow() {

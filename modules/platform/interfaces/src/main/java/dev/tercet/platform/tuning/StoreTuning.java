@@ -11,7 +11,12 @@ public final class StoreTuning extends DerivedSection {
     /** It is at most one byte in this many of the node's memory, since a node holds a dozen logs or so. */
     public final int recentDivisor = 128;
 
-    /** The same limit in epochs, for a log that grows slowly. */
+    /** Under load that is hardly one epoch, and every reader would go to the disk. So the latest few may take more. */
+    public final long latestBytes = shrink(24L << 20, 2_000L);
+
+    public final long latestEpochs = 8;
+
+    /** The first limit in epochs, for a log that grows slowly. */
     public final long recentEpochs = shrink(200, 8);
 
     /** Every shard is rewritten at least this often, which bounds the change log and the life of an erased entry. */
