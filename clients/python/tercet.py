@@ -54,6 +54,7 @@ _ATTEMPT_LIFE_S = 2 * _REQUEST_TIMEOUT_S
 # An acknowledged batch is held for this long, as far as the memory allows, and is then looked up.
 _HOLD_S = 10
 _MOST_HELD_BYTES = 64 << 20
+_MOST_RUNS = 10_000
 # A site recognises a resend for at least this long.
 _REMEMBERED_S = 3600
 # A batch that has been tried for this long is looked up first. It may have been saved an hour before its first attempt.
@@ -195,7 +196,7 @@ class _Held:
     """A batch that was acknowledged lately."""
 
     stamp: int
-    body: bytes
+    pairs: np.ndarray
     about: dict[str, object]
     since: float
 
@@ -205,6 +206,7 @@ class _Outgoing:
     """A batch on its way."""
 
     sequence: int
+    # A third column has the minutes of dated calls, which ascend.
     pairs: np.ndarray
     about: dict[str, object]
     # The latest not_after among the attempts that were not refused, or 0.
@@ -239,6 +241,8 @@ class Client:
         self._held: dict[int, _Held] = {}
         self._held_bytes = 0
         self._suspects_an_outage = False
+        # A cluster before format 11 takes only one minute in a batch.
+        self._minutes_per_batch = _MOST_RUNS
         self.resent_rows = 0
         self.patience_s = patience_s
         self.watermark = 0
@@ -278,19 +282,17 @@ class Client:
         pairs = np.column_stack([_numbers(frame.iloc[:, side], read) for side in (0, 1)]).astype("<i8")
         if batch < 1:
             raise ValueError("a batch holds at least one record")
-        minutes = None if called_at is None else _minutes(_for_each_row(called_at, records, frame.index))
-        if minutes is not None:
-            order = np.argsort(minutes, kind="stable")
-            pairs, minutes = pairs[order], minutes[order]
+        if called_at is not None:
+            minutes = _minutes(_for_each_row(called_at, records, frame.index))
+            pairs = np.column_stack([pairs, minutes]).astype("<i8")[np.argsort(minutes, kind="stable")]
         stamps = []
         start = 0
         try:
             while start < len(pairs):
                 some = pairs[start : start + batch]
                 about: dict[str, object] = {"backfill": "true"} if backfill else {}
-                if minutes is not None:
-                    about["called_at"] = int(minutes[start])
-                    some = some[: np.searchsorted(minutes[start:], minutes[start], side="right")]
+                if called_at is not None:
+                    some = some[: np.unique(some[:, 2], return_counts=True)[1][: self._minutes_per_batch].sum()]
                 try:
                     stamps.append(self._save_new(_Outgoing(next(self._sequences), some, about)))
                 except _TooLarge:
@@ -605,7 +607,7 @@ class Client:
                 return stamp
             if present not in (None, batch.stamp):
                 stamp = max(stamp, present)
-                rows = len(batch.body) // 16
+                rows = len(batch.pairs)
                 self.resent_rows += rows
                 warnings.warn(f"the site had lost {rows:,} rows that it acknowledged with the stamp {batch.stamp}; they are saved again")
             if is_due and self._held.get(sequence) is batch:
@@ -626,7 +628,7 @@ class Client:
             # After a long idle time it may have forgotten the batch, and a new stamp could undo an erasure.
             if not is_denied and time.monotonic() - batch.since > _REMEMBERED_S:
                 return batch.stamp
-        pairs = np.frombuffer(batch.body, "<i8").reshape(-1, 2)
+        pairs = batch.pairs
         try:
             stamp = self._save_in_pieces(pairs, batch.about, sequence, self.patience_s if is_denied else 0)
         except TercetError as error:
@@ -648,7 +650,7 @@ class Client:
 
     def _release(self, sequence: int) -> None:
         if sequence in self._held:
-            self._held_bytes -= len(self._held.pop(sequence).body)
+            self._held_bytes -= self._held.pop(sequence).pairs.nbytes
 
     def _stamp_of(self, sequence: int, first_sent: int, patience_s: float) -> int:
         def look_up(url: str) -> int:
@@ -682,7 +684,7 @@ class Client:
             raise
 
     def _save(self, batch: _Outgoing, patience_s: float) -> int:
-        body = batch.pairs.tobytes()
+        dates, body = _encode(batch.pairs)
         began, first_not_after = time.monotonic(), self._not_after()
         began_by_own_clock = self._offset_ms is None
 
@@ -700,7 +702,7 @@ class Client:
             batch.doubtful_through = max(earlier_doubt, not_after)
             try:
                 name = {"producer": self._producer, "sequence": batch.sequence}
-                return self._request(url + "/v1/edges", {**name, **batch.about, "not_after": not_after}, body)
+                return self._request(url + "/v1/edges", {**name, **batch.about, **dates, "not_after": not_after}, body)
             except TercetError as error:
                 if not error.may_be_saved:
                     batch.doubtful_through = earlier_doubt
@@ -708,6 +710,8 @@ class Client:
                     with contextlib.suppress(TercetError):
                         self._hear(self._request(url + "/v1/status", {})["now"])
                 is_for_its_size = error.code == "too_large" or error.code == "buffers_full" and _TOO_NARROW in error.detail
+                if "runs" in dates and error.code == "bad_request":
+                    self._minutes_per_batch, is_for_its_size = 1, True
                 # Only the same batch can settle an attempt that is in doubt.
                 if is_for_its_size and not batch.doubtful_through and len(batch.pairs) > 1:
                     raise _TooLarge from error
@@ -735,7 +739,7 @@ class Client:
         self._include(stamp)
         self._hear(stamp)
         self._release(batch.sequence)
-        self._held[batch.sequence] = _Held(stamp, batch.pairs.tobytes(), batch.about, time.monotonic())
+        self._held[batch.sequence] = _Held(stamp, batch.pairs.copy(), batch.about, time.monotonic())
         self._held_bytes += batch.pairs.nbytes
         return stamp
 
@@ -955,6 +959,17 @@ def _for_each_row(times: object, records: object, index: pd.Index) -> pd.Series:
     if len(each) != rows:
         raise ValueError(f"called_at has {len(each):,} times for {rows:,} rows")
     return each
+
+
+def _encode(pairs: np.ndarray) -> tuple[dict[str, object], bytes]:
+    """The parameters that date a batch, and its body."""
+    records = pairs[:, :2].tobytes()
+    if pairs.shape[1] == 2:
+        return {}, records
+    runs = [{"called_at": int(minute), "records": int(count)} for minute, count in zip(*np.unique(pairs[:, 2], return_counts=True))]
+    if len(runs) == 1:
+        return {"called_at": runs[0]["called_at"]}, records
+    return {"runs": "true"}, json.dumps({"runs": runs}).encode() + b"\n" + records
 
 
 def _minutes(times: pd.Series) -> np.ndarray:

@@ -83,9 +83,10 @@ class StandInTest(unittest.TestCase):
         self.assertEqual(tercet.Client(urls).count()["watermark"], 500)
         self.assertEqual(tercet.Client(urls).ingest([PAIR]), 700)
 
-    def test_calls_are_sent_by_the_minute_and_a_time_without_a_zone_is_refused(self):
+    def test_an_older_cluster_gets_calls_by_the_minute_and_a_time_without_a_zone_is_refused(self):
         sent = []
-        client = tercet.Client([self.serve(lambda path: (sent.append(urllib.parse.parse_qs(path)), (200, {"stamp": 700}))[1])])
+        unknown = (400, {"code": "bad_request", "detail": "there is no such parameter", "outcome": "refused"})
+        client = tercet.Client([self.serve(lambda path: unknown if "runs=" in path else sent.append(urllib.parse.parse_qs(path)) or SAVED)])
         at = pd.to_datetime(["2026-03-04 16:07:01", "2026-03-04 16:06:07", "2026-03-04 16:07:59"])
         calls = pd.DataFrame({"a": MEMBERS[:3], "at": at, "b": MEMBERS[3:6]})
         with self.assertRaisesRegex(ValueError, "zone"):
@@ -223,7 +224,7 @@ class StandInTest(unittest.TestCase):
         """The numbers that `ingest` sends for a column."""
         client = tercet.Client(self.healthy())
         client.ingest(pd.DataFrame({"a": callers, "b": "+4791230001"}), **options)
-        return [int(number) for held in client._held.values() for number in np.frombuffer(held.body, "<i8")[::2]]
+        return [int(number) for held in client._held.values() for number in held.pairs[:, 0]]
 
     def test_a_number_is_saved_in_the_commands_spelling(self):
         meant = {4402079460958: 442079460958, 3530871234567: 353871234567, 789123456789: 79123456789, 5215541230041: 525541230041,
@@ -247,7 +248,7 @@ class StandInTest(unittest.TestCase):
     def test_the_times_of_a_sorted_frame_stay_with_their_pairs(self):
         client = tercet.Client(self.healthy())
         client.ingest([PAIR, OTHER_PAIR], called_at=pd.Series([1772636760000, 1772636820000], index=[1, 0]))
-        self.assertEqual({held.body[:8]: held.about["called_at"] for held in client._held.values()}, {PAIR[0].to_bytes(8, "little"): 1772636760000, OTHER_PAIR[0].to_bytes(8, "little"): 1772636820000})
+        self.assertEqual([held.pairs.tolist() for held in client._held.values()], [[[*PAIR, 1772636760000], [*OTHER_PAIR, 1772636820000]]])
 
     def test_no_erasure_or_question_misses_a_number_that_was_saved_without_its_national_zero(self):
         client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"stamp": 5, "watermark": 5, "contacts": 2})))
@@ -467,9 +468,8 @@ class ClientTest(unittest.TestCase):
     def test_an_investigation_goes_from_days_to_a_case(self):
         a, b, c, d = range(65_000_009_001, 65_000_009_005)
         then = pd.Timestamp.now(tz="UTC").normalize() - pd.Timedelta(days=3)
-        self.client.ingest([(a, b), (b, c)], called_at=then)
+        self.client.ingest([(a, b), (a, c), (b, c)], called_at=[then, then + pd.Timedelta(days=1), then])
         self.client.ingest([(a, d)], backfill=True)
-        self.client.ingest([(a, c)], called_at=then + pd.Timedelta(days=1))
         now = pd.Timestamp(self.client.count()["watermark"], unit="ms")
 
         days = self.client.days("+65 000 009 001", days=7, at=now).set_index("day")

@@ -23,7 +23,7 @@ public interface Ingest {
      * @param notAfter the latest stamp that this attempt may give it
      * @param calledAt when its calls were made. One that is later than its stamp counts as the stamp, and 0 is unknown
      * @param isBackfill whether its edges are to raise no alert, whatever their date
-     * @param head null unless it moves offsets. It then has no producer
+     * @param head null unless it has runs or moves offsets. If it moves them, it has no producer
      */
     record Batch(
             @Nullable String producer,
@@ -52,6 +52,10 @@ public interface Ingest {
 
         public Batch asBackfill() {
             return new Batch(producer, sequence, records, token, notAfter, calledAt, true, head);
+        }
+
+        public Offsets.@Nullable Advance advance() {
+            return head == null ? null : head.advance();
         }
 
         public Batch moving(Offsets.Head offsets) {

@@ -57,12 +57,13 @@ public record Offsets(String site, int lanes, List<Entry> offsets, List<String> 
     public record Run(int records, long calledAt) {}
 
     /**
-     * The line of JSON before the records of a batch that moves offsets. Messages that follow each other may have calls
-     * of many minutes, and must be saved together, so such a batch can have several dates.
+     * The line of JSON before the records of a batch that moves offsets, or that has several dates. Messages that follow
+     * each other may have calls of many minutes, and must be saved together, so a batch can do both.
      *
+     * @param advance null if it moves none
      * @param runs records after the last of them have the batch's own date
      */
-    public record Head(Advance advance, List<Run> runs) {
+    public record Head(@Nullable Advance advance, List<Run> runs) {
         public Head {
             runs = Objects.requireNonNullElse(runs, List.of());
         }

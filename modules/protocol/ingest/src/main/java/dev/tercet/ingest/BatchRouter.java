@@ -111,9 +111,11 @@ final class BatchRouter {
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
             checkRoom(batch.producer(), batch.sequence(), batch.records().size());
         }
-        Offsets.Head head = batch.head();
-        Supplier<LaneId> lane =
-                head == null ? () -> laneFor(batch.producer(), batch.sequence()) : laneOf(head.advance());
+        if (batch.head() != null) {
+            OffsetLookup.requireFormat(state.record());
+        }
+        Offsets.Advance advance = batch.advance();
+        Supplier<LaneId> lane = advance == null ? () -> laneFor(batch.producer(), batch.sequence()) : laneOf(advance);
         long steps = costs.weigh(batch, stampBy);
         StoredBatch stored = encode(batch, stampBy);
         Supplier<Ingest.Receipt> save = () -> save(stored, lane, batch.notAfter(), deadline);
@@ -203,7 +205,6 @@ final class BatchRouter {
 
     /** Only one lane of a site can tell where a partition's offset is. Partitions go to the lanes in turn. */
     private Supplier<LaneId> laneOf(Offsets.Advance advance) {
-        OffsetLookup.requireFormat(state.record());
         int lanes = state.record().settings().lanesPerSite();
         int first = advance.moves().getFirst().partition();
         if (advance.moves().stream().anyMatch(move -> move.partition() % lanes != first % lanes)) {

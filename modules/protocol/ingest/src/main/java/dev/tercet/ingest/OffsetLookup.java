@@ -49,8 +49,9 @@ final class OffsetLookup {
         if (record.format() < Offsets.FORMAT) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,
-                    "this cluster keeps no offsets until its upgrade to format " + Offsets.FORMAT
-                            + " is finalized; until then, run the Kafka source of the release before");
+                    "this cluster keeps no offsets, and takes no runs, until its upgrade to format " + Offsets.FORMAT
+                            + " is finalized; until then, send a batch for each minute, or run the Kafka source of"
+                            + " the release before");
         }
     }
 

@@ -57,7 +57,8 @@ record StoredBatch(@Nullable BatchId id, long sequence, long contentHash, int re
                 });
         byte[] edges = Sections.select(sections, Sections.ALL);
         int records = batch.records().size();
-        return (head == null ? of(id, sequence, contentHash, records, edges) : moving(head.advance(), records, edges))
+        Offsets.Advance advance = batch.advance();
+        return (advance == null ? of(id, sequence, contentHash, records, edges) : moving(advance, records, edges))
                 .from(BatchId.senderOf(batch.token()));
     }
 

@@ -71,6 +71,21 @@ class GoldenBytesTest {
     }
 
     @Test
+    void aNamedBatchWithRunsKeepsItsNameAndEachDate() {
+        Ingest.Batch sent = new Ingest.Batch("p", 7, Edges.wrap(11, 22, 13, 12))
+                .moving(new Offsets.Head(null, List.of(new Offsets.Run(1, 1_800_000_000_000L))));
+        StoredBatch stored =
+                StoredBatch.decode(StoredBatch.encode(sent, new EdgeCodec(new Homes(Topologies.of(2, 1), 0)), 5)
+                        .bytes());
+
+        assertThat(stored.id()).isEqualTo(BatchId.of("p", 7));
+        assertThat(stored.advance()).isNull();
+        List<Integer> dates = new ArrayList<>();
+        EdgeCodec.forEachByDate(stored.edges(), Sections.ALL, date -> (_, _) -> dates.add(date));
+        assertThat(dates).containsExactly(Dates.live(Dates.of(1_800_000_000_000L)), EdgeCodec.AT_STAMP);
+    }
+
+    @Test
     void receipts() {
         List<ReceiptTable.Receipt> receipts = List.of(new ReceiptTable.Receipt(ID, 3, 4, (char) 0xf005, 7));
         assertThat(Receipts.decode(golden(

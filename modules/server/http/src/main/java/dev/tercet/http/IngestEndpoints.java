@@ -65,7 +65,7 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST, Role.BACKFILL)
-                        .taking("producer", "sequence", "not_after", "called_at", "backfill", "offsets"),
+                        .taking("producer", "sequence", "not_after", "called_at", "backfill", "offsets", "runs"),
                 Route.get("/v1/offsets/{topic}", this::offsets, Role.INGEST, Role.BACKFILL),
                 Route.get(
                         "/v1/batches/{site}/{producer}/{sequence}",
@@ -120,8 +120,9 @@ final class IngestEndpoints {
         }
         long checkedInNanos = System.nanoTime() - checkNanos;
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
-            InputStream body = movesOffsets ? new BufferedInputStream(exchange.body()) : exchange.body();
-            Offsets.Head head = movesOffsets ? OffsetHeads.read(body, share::take) : null;
+            boolean hasHead = given.flag("runs") || movesOffsets;
+            InputStream body = hasHead ? new BufferedInputStream(exchange.body()) : exchange.body();
+            Offsets.Head head = hasHead ? OffsetHeads.read(body, movesOffsets, share::take) : null;
             Ingest.Batch batch = new Ingest.Batch(
                     producer,
                     sequence,

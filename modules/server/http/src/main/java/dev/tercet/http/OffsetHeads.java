@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.LongConsumer;
 
-/** Reads the first line of a batch that moves offsets. */
+/** Reads the first line of a batch that moves offsets, or that has runs. */
 final class OffsetHeads {
     private static final int MAX_BYTES = 1 << 20;
     private static final int STEP_BYTES = 1 << 12;
@@ -18,7 +18,7 @@ final class OffsetHeads {
     private OffsetHeads() {}
 
     /** Leaves the stream at the records. Fails with BAD_REQUEST, or with what the stream or the claim throws. */
-    static Offsets.Head read(InputStream body, LongConsumer claimBytes) {
+    static Offsets.Head read(InputStream body, boolean movesOffsets, LongConsumer claimBytes) {
         try {
             ByteArrayOutputStream line = new ByteArrayOutputStream();
             for (int next = body.read(); next >= 0 && next != '\n' && line.size() < MAX_BYTES; next = body.read()) {
@@ -28,20 +28,24 @@ final class OffsetHeads {
                 }
             }
             Offsets.Head head = Json.MAPPER.readValue(line.toByteArray(), Offsets.Head.class);
-            if (head != null && line.size() < MAX_BYTES && isValid(head)) {
+            if (head != null && line.size() < MAX_BYTES && isValid(head, movesOffsets)) {
                 return head;
             }
         } catch (IOException malformed) {
             // Reported below.
+        }
+        if (!movesOffsets) {
+            throw Parameters.bad("with runs=true, the first line is JSON with up to " + Offsets.MAX_RUNS
+                    + " runs, each with records and a called_at; an advance needs offsets=true");
         }
         throw Parameters.bad("with offsets=true, the first line is JSON with an advance: a topic, a group, and up to "
                 + Offsets.MAX_MOVES + " moves, each of another partition and to a new offset; all texts have 1 to "
                 + Offsets.MAX_LENGTH + " characters, and any runs have records and a called_at");
     }
 
-    private static boolean isValid(Offsets.Head head) {
-        return head.advance() != null
-                && head.advance().isValid()
+    private static boolean isValid(Offsets.Head head, boolean movesOffsets) {
+        Offsets.Advance advance = head.advance();
+        return (advance == null ? !movesOffsets : movesOffsets && advance.isValid())
                 && head.runs().size() <= Offsets.MAX_RUNS
                 && head.runs().stream().allMatch(run -> run != null && run.records() > 0 && run.calledAt() > 0);
     }

@@ -162,6 +162,28 @@ class IngestTest extends Served {
                         batch.records().size() == 2 && batch.head().runs().size() == 1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    {'runs': [{'records': 1, 'called_at': 700000}]} | 200
+                    {'runs': [{'records': 1, 'called_at': 600000}]} | 403
+                    {'runs': [{'records': 3, 'called_at': 700000}]} | 400
+                    {'advance': {'topic': 't', 'group': 'g', 'moves': [{'partition': 0, 'to': 'a'}]}} | 400
+                    1,2 | 400
+                    """)
+    void aNamedBatchMayHaveRunsToo(String line, int status) throws IOException {
+        try (Wiretap wire = connect()) {
+            byte[] bytes = (line.replace('\'', '"') + "\n1,2\n3,4\n").getBytes(StandardCharsets.UTF_8);
+            assertThat(wire.post("/v1/edges?runs=true&producer=p&sequence=1", token(Role.INGEST), "text/csv", bytes)
+                            .status())
+                    .isEqualTo(status);
+        }
+        assertThat(cluster.saved)
+                .hasSize(status == 200 ? 1 : 0)
+                .allMatch(batch -> "p".equals(batch.producer())
+                        && batch.records().size() == 2
+                        && batch.head().runs().size() == 1);
+    }
+
     /** The check for room holds the request up, as a pause of the node would, until its sender has closed its end. */
     @ParameterizedTest
     @CsvSource(
