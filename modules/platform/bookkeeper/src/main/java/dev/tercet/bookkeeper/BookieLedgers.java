@@ -89,6 +89,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
             }
             bookies.add(link);
         }
+        bookies.forEach(BookieLink::dial);
         return ids.create(author).thenApply(id -> new LedgerWriter(id, bookies));
     }
 

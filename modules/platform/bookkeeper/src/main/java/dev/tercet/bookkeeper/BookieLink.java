@@ -47,6 +47,11 @@ final class BookieLink {
         return node;
     }
 
+    /** Opens the connection, which takes several round trips, so that the next request finds it ready. */
+    void dial() {
+        Optional.ofNullable(client.lookupClient(bookie)).ifPresent(pool -> pool.obtain((_, _) -> {}, 0));
+    }
+
     CompletableFuture<Void> add(long ledger, long entry, byte[] encoded) {
         CompletableFuture<Void> reply = outstanding.add();
         bytesSent.add(FRAMING_BYTES + encoded.length);

@@ -201,8 +201,7 @@ final class Election {
     }
 
     private Stream<From<GraphReport>> readyAt(int site, Part of) {
-        List<String> nodes = state.record().topology().nodeNames(site);
-        return ready(of).filter(replica -> nodes.contains(replica.node()));
+        return ready(of).filter(replica -> peers.siteOf(replica.node()) == site);
     }
 
     private Stream<From<GraphReport>> ready(Part of) {

@@ -1,6 +1,7 @@
 package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.model.Regions;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import java.util.ArrayList;
@@ -110,13 +111,12 @@ final class ClockReadings {
     private static Optional<Long> lastOfFirstQuorum(List<Reading> readings, ClusterRecord record) {
         int allSites = record.sites() - record.retired().size();
         // A site may report more machines than this node's copy of the record lists yet.
+        int[] heard = new int[Regions.MAX];
+        readings.forEach(reading -> heard[reading.site]++);
         long allMachines = IntStream.range(0, record.sites())
                 .filter(site -> !record.isRetired(site))
-                .mapToLong(site -> Math.max(
-                        record.topology().nodeNames(site).size(),
-                        readings.stream()
-                                .filter(reading -> reading.site == site)
-                                .count()))
+                .mapToLong(site ->
+                        Math.max(record.topology().sites().get(site).nodes().size(), heard[site]))
                 .sum();
         BitSet sites = new BitSet();
         int machines = 0;

@@ -19,17 +19,25 @@ public record Frontier(ClusterState state, Peers peers) {
      * A replica that is still filling is not waited for, since its pace depends on T.
      */
     public long finished(long lateMillis) {
-        Layout layout = state.record().layout();
-        Plan plan = layout.plan();
         long finished = Long.MAX_VALUE;
-        for (Part part : layout.allParts()) {
-            finished = Math.min(finished, waitingFor(plan.home(part.duty()), part, lateMillis));
-            int shadow = plan.shadow(part.duty());
-            if (isWaitedFor(plan, part, shadow)) {
-                finished = Math.min(finished, waitingFor(shadow, part, lateMillis));
-            }
+        for (Part part : state.record().layout().allParts()) {
+            finished = Math.min(finished, finished(part, lateMillis));
         }
         return finished;
+    }
+
+    /** Whether {@link #finished} is beyond the epoch. It looks no further than the first part that is not. */
+    public boolean hasFinishedAfter(long epoch, long lateMillis) {
+        Layout layout = state.record().layout();
+        return IntStream.range(0, layout.duties())
+                .allMatch(duty -> layout.partsOf(duty).stream().allMatch(part -> finished(part, lateMillis) > epoch));
+    }
+
+    private long finished(Part part, long lateMillis) {
+        Plan plan = state.record().layout().plan();
+        int shadow = plan.shadow(part.duty());
+        long atHome = waitingFor(plan.home(part.duty()), part, lateMillis);
+        return isWaitedFor(plan, part, shadow) ? Math.min(atHome, waitingFor(shadow, part, lateMillis)) : atHome;
     }
 
     /** Whether T usually waits for the part's tallies at this site. */

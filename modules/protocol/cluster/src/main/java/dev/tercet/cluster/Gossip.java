@@ -213,11 +213,22 @@ final class Gossip {
             int to = site;
             if (to != state.site() && !state.record().isRetired(to)) {
                 List<PackedReport> reports = peers.recentReports((_, of) -> of == state.site() || forward && of != to);
-                tell(
-                        contacts.get(to).target(nodesAt(to)),
-                        to,
-                        bulletins.of(forward ? Series.ALL_SITES : Series.OWN_SITE, reports));
+                String target = contacts.get(to).target(nodesAt(to));
+                tell(target, to, bulletins.of(forward ? Series.ALL_SITES : Series.OWN_SITE, reports));
+                if (forward) {
+                    keepInTouchWithDeputy(to, target);
+                }
             }
+        }
+    }
+
+    /** A new connection takes several round trips, for which T would wait. In a small site, all nodes have one anyway. */
+    private void keepInTouchWithDeputy(int site, String speaker) {
+        if (nodesAt(site).size() > tuning.gossipSeeds) {
+            nodesAt(site).stream()
+                    .filter(node -> !node.equals(speaker) && peers.isAlive(node) && peers.isPreferred(node))
+                    .findFirst()
+                    .ifPresent(paths::relayTo);
         }
     }
 

@@ -22,7 +22,7 @@ public final class HostedParts<R extends HostedParts.Replica> {
     public static final String GRAPHS = "graphs";
     public static final String TALLIES = "tallies";
 
-    private static final Pattern FOLDER_NAME = Pattern.compile("(\\d)-(\\d{1,2})");
+    private static final Pattern FOLDER_NAME = Pattern.compile("(\\d)-(\\d{1,3})");
     private static final Logger LOG = LoggerFactory.getLogger(HostedParts.class);
 
     public interface Replica {

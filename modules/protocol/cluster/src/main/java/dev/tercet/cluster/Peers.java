@@ -325,7 +325,7 @@ public final class Peers {
     }
 
     /** The site of a node that has just been returned by {@link #graphs} or {@link #tallies}, without a search. */
-    int siteOf(String node) {
+    public int siteOf(String node) {
         return Objects.requireNonNull(byName.get(node)).site;
     }
 

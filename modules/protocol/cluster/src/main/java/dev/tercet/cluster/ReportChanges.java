@@ -38,6 +38,9 @@ final class ReportChanges {
 
     private static final int MAX_STEP = 24;
 
+    /** A search that fails has mostly met a fingerprint or a counter, whose next bytes are new too. */
+    private static final int SKIP = 3;
+
     private static final byte[] NOTHING = {};
     private static final PackedReport NONE = new PackedReport("", 0, 0, 0, NOTHING, NOTHING);
 
@@ -89,11 +92,16 @@ final class ReportChanges {
         int from = 0;
         int shift = 0;
         for (int at = 0; at < bytes.length; at++) {
-            int better = bytes[at] == at(base, at + shift) ? shift : betterShift(bytes, at, base, shift);
+            if (bytes[at] == at(base, at + shift)) {
+                continue;
+            }
+            int better = betterShift(bytes, at, base, shift);
             if (better != shift) {
                 writeStretch(out, bytes, from, at, base, shift);
                 from = at;
                 shift = better;
+            } else {
+                at += SKIP;
             }
         }
         if (from < bytes.length) {

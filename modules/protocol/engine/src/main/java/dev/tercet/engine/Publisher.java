@@ -68,17 +68,21 @@ final class Publisher {
     }
 
     /**
-     * Only the tallies' progress is looked at often, since comparing all replicas takes far longer. A speaker that has
-     * not published the present version is only watching for a failure.
+     * Only the tallies' progress ends it early, since comparing all replicas takes far longer. A speaker that has not
+     * published the present version is only watching for a failure.
      */
     private void pause(Progress present) {
-        long endMillis = scheduler.monotonicMillis() + tuning.publishReviewMillis;
-        long pollMillis = present.version() == ownVersion || rank() == 0
-                ? tuning.publishPollMillis
-                : platform.tuning().deadlines().pollMillis;
-        do {
-            scheduler.sleep(pollMillis);
-        } while (scheduler.monotonicMillis() < endMillis && (present.disputed() || finished() <= present.watermark()));
+        if (present.disputed() || (present.version() != ownVersion && rank() > 0)) {
+            scheduler.sleep(tuning.publishReviewMillis);
+            return;
+        }
+        Frontier frontier = new Frontier(state, peers);
+        long lateMillis = platform.tuning().deadlines().lateMillis;
+        state.changed()
+                .await(
+                        () -> frontier.hasFinishedAfter(present.watermark(), lateMillis)
+                                && finished() > present.watermark(),
+                        tuning.publishReviewMillis);
     }
 
     /** T stands still on purpose while a site is out of reach, although the shadows go on counting its duty. */

@@ -21,6 +21,7 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.tuning.Deadlines;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -158,9 +159,22 @@ public final class Lanes implements Ingest {
                 leadership.review(
                         peers.isSettled() && health.hasSecondSite(), health.lagMillis() < deadlines.lateMillis);
                 long turnovers = peers.turnovers();
-                state.changed().await(() -> peers.turnovers() != turnovers, deadlines.pollMillis);
+                state.changed().await(() -> peers.turnovers() != turnovers, reviewMillis());
             }
         });
+    }
+
+    /** A review looks at every node and part. Only a lane's leader needs it at every poll, and news of lanes starts one. */
+    private long reviewMillis() {
+        Tuning tuning = platform.tuning();
+        long pollMillis = tuning.deadlines().pollMillis;
+        long nodes = state.record().topology().nodeNames().size();
+        return leadership.isIdle()
+                ? Math.clamp(
+                        nodes * tuning.ingest().reviewMillisPerNode,
+                        pollMillis,
+                        tuning.cluster().longestBroadcastMillis)
+                : pollMillis;
     }
 
     @Override

@@ -107,6 +107,11 @@ final class Leadership {
         }
     }
 
+    /** Whether this node neither leads a lane nor tries to. */
+    boolean isIdle() {
+        return attempted.isEmpty();
+    }
+
     boolean leads(LaneId id) {
         return led.containsKey(id);
     }

@@ -5,10 +5,7 @@ public final class EngineTuning extends DerivedSection {
     /** How long a site waits for each more central one to publish T: a few of the longest round trips. */
     public final long publisherFailoverMillis = 700;
 
-    /** How often the publisher looks for progress. This adds to the age of every answer, so it is short. */
-    public final long publishPollMillis = 20;
-
-    /** How often it looks for whatever else is to be published, while T cannot move. */
+    /** How often the publisher looks for whatever else is to be published, while T cannot move. */
     public final long publishReviewMillis = 200;
 
     /** The archived epoch is published by itself only once T has stood still for this long, which is over a step. */
@@ -66,7 +63,7 @@ public final class EngineTuning extends DerivedSection {
         super(draw, deadlines);
         requireOrder(
                 "a new publisher takes over before T is late",
-                publishPollMillis,
+                publishReviewMillis,
                 publisherFailoverMillis,
                 deadlines.lateMillis,
                 loggedLagMillis);

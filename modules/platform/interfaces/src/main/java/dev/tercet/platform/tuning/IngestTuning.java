@@ -44,6 +44,9 @@ public final class IngestTuning extends DerivedSection {
     /** Lanes are spread evenly again only after this long without a change, since each move is a short pause. */
     public final long rebalanceMillis = vary(30_000, 20_000, 40_000);
 
+    /** A node that leads no lane reviews the cluster's health after this long for each node, up to gossip's own pace. */
+    public final long reviewMillisPerNode = 4;
+
     /** A lane's successor waits this long before it prepares its log, so that readers hear of it and connect. */
     public final long announceMillis = confirmMillis;
 
