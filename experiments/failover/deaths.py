@@ -16,6 +16,7 @@ import sys
 import tempfile
 import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -42,7 +43,7 @@ def ask(folder: Path, site: str, finished: threading.Event, waits: list[tuple[fl
 
 
 def describe_sites(names: list[str], folder: Path) -> Path:
-    """Without a list of nodes, each site gets two. Every node then leads a lane, and the first is a voter."""
+    """Without a list of nodes, the command line says how many each site gets. The first is a voter."""
     topology = json.loads(SUITE["describe_sites"](SUITE["Run"](sites=tuple(names)), folder).read_text())
     for site in topology["sites"]:
         del site["nodes"]
@@ -50,21 +51,28 @@ def describe_sites(names: list[str], folder: Path) -> Path:
     return folder / "sites.json"
 
 
-def trouble(cluster: Any, victims: list[str], start: float) -> None:
+def trouble(cluster: Any, victims: list[str], start: float, returned_s: int) -> None:
     for turn, victim in enumerate(victims):
-        time.sleep(max(0, start + turn * (DEAD_S + RETURNED_S) - time.time()))
-        os.kill(next(node["pid"] for node in cluster.nodes() if node["name"] == victim), signal.SIGKILL)
+        time.sleep(max(0, start + turn * (DEAD_S + returned_s) - time.time()))
+        name, _, way = victim.partition(":")
+        pid = next(node["pid"] for node in cluster.nodes() if node["name"] == name)
+        os.kill(pid, signal.Signals[f"SIG{way or 'KILL'}"])
         time.sleep(DEAD_S)
-        SUITE["tercet"](cluster.checkout, f"cluster start {cluster.folder} {victim}")
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+        if returned_s:
+            SUITE["tercet"](cluster.checkout, f"cluster start {cluster.folder} {name}")
 
 
-def report(history: Path, victims: list[str], first_death: float, waits: list[tuple[float, float]]) -> None:
+def report(history: Path, victims: list[str], first_death: float, returned_s: int, waits: list[tuple[float, float]]) -> None:
     with gzip.open(history) as file:
         lines = [json.loads(line) for line in file]
     phases = [("calm", first_death - DEAD_S)]
     for turn, victim in enumerate(victims):
-        death = first_death + turn * (DEAD_S + RETURNED_S)
-        phases += [(f"{victim} dies", death - EARLY_S), ("it returns", death + DEAD_S)]
+        death = first_death + turn * (DEAD_S + returned_s)
+        phases.append((f"{victim} dies", death - EARLY_S))
+        if returned_s:
+            phases.append(("it returns", death + DEAD_S))
     for (name, begin), (_, end) in zip(phases, [*phases[1:], ("", math.inf)]):
         p99_s, refusals = SUITE["service"](lines, begin, end)
         slowest_s = max((wait for asked, wait in waits if begin <= asked < end), default=math.inf)
@@ -73,32 +81,36 @@ def report(history: Path, victims: list[str], first_death: float, waits: list[tu
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("victims", nargs="+", help="the nodes that die, one after another")
+    parser.add_argument("victims", nargs="+", help="the nodes that die in turn. NODE:TERM hands over, and NODE:STOP falls silent")
     parser.add_argument("--checkout", type=Path, default=HERE)
     parser.add_argument("--rate", required=True, help="records a second")
     parser.add_argument("--sites", nargs="*", default=[], help="default: all five")
     parser.add_argument("--warm-up", type=int, default=40, help="seconds before the first death")
+    parser.add_argument("--nodes-per-site", type=int, default=2, help="the last two lead the lanes")
+    parser.add_argument("--stay-down", action="store_true")
     arguments = parser.parse_args()
+    returned_s = 0 if arguments.stay_down else RETURNED_S
+    names = [victim.partition(":")[0] for victim in arguments.victims]
     folder = Path(tempfile.mkdtemp(prefix="tercet-deaths"))
     cluster, history = SUITE["Cluster"](arguments.checkout, folder / "cluster"), folder / "load.jsonl.gz"
     sites = f"--topology {describe_sites(arguments.sites, folder)}"
-    seconds = arguments.warm_up + len(arguments.victims) * (DEAD_S + RETURNED_S)
+    seconds = arguments.warm_up + len(arguments.victims) * (DEAD_S + returned_s)
     waits: list[tuple[float, float]] = []
     try:
-        SUITE["tercet"](cluster.checkout, f"cluster up {cluster.folder} {sites}")
+        SUITE["tercet"](cluster.checkout, f"cluster up {cluster.folder} {sites} --nodes-per-site {arguments.nodes_per_site}")
         start = time.time() + 5
         words = (f"load -c {cluster.folder} {sites} --history {history} --rate {arguments.rate} --seconds {seconds}"
                  f" --start-at {int(1000 * start)}")
         with subprocess.Popen(SUITE["command"](HERE, words), stdout=subprocess.DEVNULL):
-            for site in {node["site"] for node in cluster.nodes() if node["name"] in arguments.victims}:
+            for site in {node["site"] for node in cluster.nodes() if node["name"] in names}:
                 threading.Thread(target=ask, args=(cluster.folder, site, cluster.finished, waits), daemon=True).start()
-            trouble(cluster, arguments.victims, start + arguments.warm_up)
+            trouble(cluster, arguments.victims, start + arguments.warm_up, returned_s)
     finally:
         cluster.finished.set()
         SUITE["tercet"](cluster.checkout, f"cluster down {cluster.folder}")
         for data in cluster.folder.glob("*/files"):
             shutil.rmtree(data.parent)
-    report(history, arguments.victims, start + arguments.warm_up, waits)
+    report(history, arguments.victims, start + arguments.warm_up, returned_s, waits)
     print(f"The logs and the history are in {folder}.")
     return subprocess.run(SUITE["command"](HERE, f"verify {history} --depth sample")).returncode
 
