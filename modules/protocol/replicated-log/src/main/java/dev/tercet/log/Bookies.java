@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 final class Bookies {
     private record Partner(int site, String node) {}
 
+    /** What a node has cost the log in all, which is forgotten if it costs no more for a while. */
+    private record Lag(long millis, long untilMillis) {}
+
     private final Platform platform;
     private final Scheduler scheduler;
     private final ClusterState state;
@@ -40,7 +43,7 @@ final class Bookies {
     private final LogTuning tuning;
     private final Backoff failures;
     private final Map<String, Long> deadSinceMillis = new TreeMap<>();
-    private final Map<String, Long> lagsUntilMillis = new HashMap<>();
+    private final Map<String, Lag> lags = new HashMap<>();
     /** When each node of this site last failed to take a copy. One that has restarted since is another key. */
     private final Map<Copy, Long> failedLocalMillis = new HashMap<>();
     /** Those of them that had failed just before, too. */
@@ -194,9 +197,15 @@ final class Bookies {
                         && !state.record().isLeaving(copy.node()));
     }
 
-    /** Notes the only node for which an entry has waited beyond its round trip. It is left if it is known to be slow. */
-    void noteLag(String node) {
-        lagsUntilMillis.put(node, scheduler.monotonicMillis() + tuning.failureMemoryMillis);
+    /** Notes that the log has waited so long for this node alone. It is left if that goes on, and it is known to be slow. */
+    void noteLag(String node, long millis) {
+        long untilMillis = scheduler.monotonicMillis() + tuning.failureMemoryMillis;
+        lags.put(node, new Lag(lagMillis(node) + millis, untilMillis));
+    }
+
+    private long lagMillis(String node) {
+        Lag lag = lags.get(node);
+        return lag == null || scheduler.turnMillis() >= lag.untilMillis ? 0 : lag.millis;
     }
 
     /** As configured, to the furthest copy. */
@@ -332,8 +341,7 @@ final class Bookies {
 
     /** A writer that gives its roles away hands the whole log over, so it does not leave its own bookie for that. */
     private boolean isUnfit(String node) {
-        boolean lags = scheduler.turnMillis() < lagsUntilMillis.getOrDefault(node, Long.MIN_VALUE);
-        return (lags && peers.fitness(node) == Fitness.SLOW)
+        return (lagMillis(node) >= tuning.moveCostMillis && peers.fitness(node) == Fitness.SLOW)
                 || (!node.equals(state.self()) && peers.fitnessForRoles(node) != Fitness.FIT);
     }
 

@@ -353,7 +353,7 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
         List<String> lagging = laggards(
                 bookies.roundTripMillis(present.copies()) + platform.tuning().log().lagMillis);
         if (lagging.size() == 1) {
-            bookies.noteLag(lagging.getFirst());
+            bookies.noteLag(lagging.getFirst(), platform.tuning().deadlines().pollMillis);
         }
         // Beside a bookie that is about to be found slow, a roll would choose it again, and wait for it a second time.
         long delayMillis = appender.isSlow(bookies.timeoutMillis() / 2) ? bookies.timeoutMillis() : 0;

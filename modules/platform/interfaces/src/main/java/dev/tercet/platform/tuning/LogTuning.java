@@ -11,6 +11,9 @@ public final class LogTuning extends DerivedSection {
     /** A bookie lags if it alone keeps an entry waiting for this long beyond the round trip. One calm seal in a hundred does. */
     public final long lagMillis = 100;
 
+    /** A move to another bookie begins on a cold connection, and costs up to this. A lag must have cost as much first. */
+    public final long moveCostMillis = 500;
+
     /** A healthy log waits this long at most for a moment at which its move delays no new mark. */
     public final long quietMoveMillis = slowMillis / 3;
 
