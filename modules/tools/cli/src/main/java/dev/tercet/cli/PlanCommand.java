@@ -38,6 +38,9 @@ final class PlanCommand implements Runnable {
     private static final long LARGEST_MEASURED_EDGES = 30_000_000_000L;
     private static final long FASTEST_MEASURED_RECORDS_PER_S = 6_000_000;
 
+    /** Two thirds of what would fill the thread of its leader's tasks (journal/lane-handover.md). */
+    private static final long LANE_RECORDS_PER_S = 2_000_000;
+
     /** A bare number would be taken for seconds, where days are meant. */
     static final class Retention implements ITypeConverter<Integer> {
         @Override
@@ -164,7 +167,7 @@ final class PlanCommand implements Runnable {
                 new Result(topology.settings().routing(), plan, forecast, alternatives, deployment),
                 () -> String.join(
                         "\n",
-                        sizes(deployment, goal) + parts(deployment, topology.settings()),
+                        sizes(deployment, goal) + parts(deployment, topology.settings()) + lanes(topology),
                         caveat(recordsPerS, goal.edges()) + "\n",
                         needs(deployment),
                         placement(topology, plan, forecast),
@@ -317,6 +320,17 @@ final class PlanCommand implements Runnable {
                         ? "\nWarning: the file has \"parts\": %d, which cannot keep a site of %d machines busy. These sizes need more parts."
                                 .formatted(given, deployment.largestSite())
                         : "");
+    }
+
+    private static String lanes(Topology topology) {
+        long busiestPerS = topology.sites().stream()
+                .mapToLong(Topology.Site::recordsPerS)
+                .max()
+                .orElse(0);
+        long lanes = Math.ceilDiv(busiestPerS, LANE_RECORDS_PER_S);
+        return lanes > topology.settings().lanesPerSite()
+                ? "\nSet \"lanes_per_site\": %d too, since one machine leads each lane.".formatted(lanes)
+                : "";
     }
 
     /** The figures are from docs/performance.md. */

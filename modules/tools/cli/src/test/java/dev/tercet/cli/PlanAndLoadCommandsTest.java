@@ -85,6 +85,14 @@ class PlanAndLoadCommandsTest {
     }
 
     @Test
+    void planAsksForMoreLanesOnlyAtAHighRate() {
+        assertThat(run("plan", "--rate", "6M")).isZero();
+        assertThat(out.toString()).doesNotContain("lanes_per_site");
+        assertThat(run("plan", "--rate", "30M")).isZero();
+        assertThat(out.toString()).contains("Set \"lanes_per_site\": 3");
+    }
+
+    @Test
     void planSaysWhereItGoesBeyondAnythingMeasured(@TempDir Path folder) throws IOException {
         String faster =
                 Files.readString(Path.of("../../../deploy/five-sites.json")).replace("400000", "2000000");
