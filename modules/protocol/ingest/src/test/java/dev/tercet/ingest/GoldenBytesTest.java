@@ -81,7 +81,7 @@ class GoldenBytesTest {
         assertThat(stored.id()).isEqualTo(BatchId.of("p", 7));
         assertThat(stored.advance()).isNull();
         List<Integer> dates = new ArrayList<>();
-        EdgeCodec.forEachByDate(stored.edges(), Sections.ALL, date -> (_, _) -> dates.add(date));
+        EdgeCodec.forEachByDate(stored.edges(), Sections.ALL, date -> (_, _, _) -> dates.add(date));
         assertThat(dates).containsExactly(Dates.live(Dates.of(1_800_000_000_000L)), EdgeCodec.AT_STAMP);
     }
 
