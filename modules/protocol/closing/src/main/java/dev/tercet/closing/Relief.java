@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * Decides whether a shadow site computes although its home site asks it to stand by. It does once the duty has
  * {@linkplain LostGround lost a few seconds}.
  *
- * <p>But admission slows ingest down before that, if the home site is merely slow. So a site with time and memory to spare
+ * <p>But admission slows ingest down before that, if the home site is merely slow. So a site with time, processors and memory to spare
  * also makes a <i>trial</i> when the home site is busy nearly all the time. If it then {@linkplain Standing outruns} the
  * home site, that stops asking. Otherwise the duty is just a heavy one, and the next trial waits longer.
  */
@@ -34,6 +34,9 @@ final class Relief {
     private final BusyShare homeSite;
     private final BusyShare ownDuties;
     private long trialUntilMillis = Long.MIN_VALUE;
+    private long reviewedMillis;
+    /** Of this machine, lately. */
+    private double processorLoad;
 
     Relief(Platform platform, ClusterState state, Peers peers) {
         this.platform = platform;
@@ -45,6 +48,7 @@ final class Relief {
         this.helping = new Backoff(scheduler, tuning.helpMillis, tuning.maxComputingAnywayMillis, tuning.helpMillis);
         this.betweenTrials = new Backoff(
                 scheduler, tuning.betweenTrialsMillis, tuning.maxBetweenTrialsMillis, tuning.maxBetweenTrialsMillis);
+        this.reviewedMillis = scheduler.monotonicMillis();
         this.homeSite = new BusyShare(tuning.busyMemoryMillis);
         this.ownDuties = new BusyShare(tuning.busyMemoryMillis);
     }
@@ -60,6 +64,9 @@ final class Relief {
         long now = scheduler.monotonicMillis();
         double homeShare = homeSite.observe(now, atHome);
         double ownShare = ownDuties.observe(now, ownLeaders());
+        double weight = Math.min(1, (double) (now - reviewedMillis) / tuning.busyMemoryMillis);
+        processorLoad += weight * (scheduler.processorLoad() - processorLoad);
+        reviewedMillis = now;
         long home = atHome.stream()
                 .mapToLong(leader -> leader.report().applied())
                 .min()
@@ -74,6 +81,7 @@ final class Relief {
         } else if (lost.isTooMuch(now, Math.min(home, credited), home)) {
             help();
         } else if (hasMemory
+                && processorLoad <= tuning.mostTrialLoad
                 && homeShare >= Math.max(tuning.saturatedShare, tuning.slowerFactor * ownShare)
                 && !helping.isWaiting()
                 && !betweenTrials.isWaiting()) {

@@ -14,6 +14,28 @@ class ReliefTest {
     /** A leader then works for about a fifth of its time, as on real processes. */
     private static final int USUAL_SLOWNESS = 10;
 
+    @Test
+    void aShadowMakesNoTrialUntilItsProcessorsHaveTimeToSpare() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))) {
+            World world = cluster.startAll().world;
+            world.machines().forEach(machine -> machine.setSlowness(USUAL_SLOWNESS));
+            world.machines().forEach(machine -> machine.setProcessorLoad(0.9));
+            SteadyLoad load = new SteadyLoad(cluster);
+            world.runFor(6_000);
+            world.machines(1).forEach(machine -> machine.setSlowness(7 * USUAL_SLOWNESS));
+            world.runFor(4_000);
+            assertThat(cluster.count(Counter.GRAPH_STANDBYS)).isPositive();
+            assertThat(cluster.count(Counter.GRAPH_TRIALS)).isZero();
+
+            world.machines().forEach(machine -> machine.setProcessorLoad(0.2));
+            world.runFor(3_000);
+            load.finish();
+
+            load.assertExact();
+            assertThat(cluster.count(Counter.GRAPH_TRIALS)).isPositive();
+        }
+    }
+
     /** Admission would otherwise slow ingest down to the slow site's pace, and the duty would never lose much ground. */
     @Test
     void theShadowTakesOverBeforeAnyBatchIsRefused() {

@@ -71,7 +71,10 @@ public final class ClosingTuning extends DerivedSection {
     /** A home site that is busy for this share of the time may be slow, so an idle shadow site tries to outrun it. */
     public final double saturatedShare = 0.8;
 
-    /** That is measured over about this long. */
+    /** Unless its own processors are busier than this. It could not win then, and would only slow down whatever they do. */
+    public final double mostTrialLoad = 0.7;
+
+    /** Both are measured over about this long. */
     public final long busyMemoryMillis = comparedMillis / 2;
 
     /** A trial leaves its team time to start and to catch up, and the home site time to compare the two. */
