@@ -44,6 +44,8 @@ _QUESTIONS_AT_ONCE = 8
 _REQUEST_TIMEOUT_S = 30
 _PROBE_EVERY_S = 1
 _PROBE_TIMEOUT_S = 3
+# A node is probed once a reply has taken this long, and compared with the next node once that probe has taken as long.
+_OVERDUE_S = 0.4
 # A node sends something every 2 s, even while T stands still.
 _WATCH_SILENCE_S = 4.5
 _FIRST_PAUSE_S = 0.05
@@ -798,24 +800,23 @@ class Client:
     def _request(self, url, query, body=None):
         # It is taken either to send the body or to give up, so a batch that is given up in time is never sent.
         claim = threading.Lock()
-        return self._while_live(url, lambda: self._exchange(url, query, body, claim), lambda: not claim.acquire(blocking=False))
+        other = next((other for other in self._urls if not url.startswith(other + "/")), None)
+        return self._while_live(url, lambda: self._exchange(url, query, body, claim), lambda: not claim.acquire(blocking=False), other)
 
-    def _while_live(self, url: str, exchange: typing.Callable[[], Json], give_up: typing.Callable[[], bool]) -> Json:
+    def _while_live(self, url: str, exchange: typing.Callable[[], Json], give_up: typing.Callable[[], bool], other: str | None = None) -> Json:
         """Waits for the reply for as long as the node answers probes. A paused one still accepts connections and bytes.
 
-        `give_up` says whether the request may be carried out all the same.
+        `give_up` says whether the request may be carried out all the same. One that can be repeated at `other` leaves a
+        silent node as soon as that answers.
         """
-        outcome: concurrent.futures.Future[Json] = concurrent.futures.Future()
-
-        def run() -> None:
-            try:
-                outcome.set_result(exchange())
-            except Exception as error:
-                outcome.set_exception(error)
-
-        threading.Thread(target=run, daemon=True).start()
-        while not concurrent.futures.wait([outcome], _PROBE_EVERY_S).done:
-            if self._is_paused(url) and not outcome.done():
+        outcome = _in_background(exchange)
+        while not concurrent.futures.wait([outcome], _OVERDUE_S).done:
+            probe = _in_background(lambda: self._probe(url))
+            is_outrun = False
+            if other and not _any_of([outcome, probe], _OVERDUE_S):
+                elsewhere = _in_background(lambda: self._probe(other))
+                is_outrun = _any_of([outcome, probe, elsewhere]) == {elsewhere} and elsewhere.result() == "answered"
+            if is_outrun or _any_of([outcome, probe]) == {probe} and probe.result() == "silent":
                 raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=give_up())
         return outcome.result()
 
@@ -828,13 +829,13 @@ class Client:
                 self._ca_version = version
         return self._trust
 
-    def _is_paused(self, url):
-        """Only silence counts: an error shows that the process is running or gone."""
+    def _probe(self, url: str) -> typing.Literal["answered", "silent", "failed"]:
+        """Only silence shows a pause: an error shows that the process is running or gone."""
         try:
             with urllib.request.urlopen(urllib.parse.urljoin(url, "/livez"), timeout=_PROBE_TIMEOUT_S, context=self._tls()):
-                return False
+                return "answered"
         except (OSError, http.client.HTTPException) as error:
-            return isinstance(getattr(error, "reason", error), socket.timeout)
+            return "silent" if isinstance(getattr(error, "reason", error), socket.timeout) else "failed"
 
     def _exchange(self, url, query, body, claim):
         request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", headers=self._headers)
@@ -922,6 +923,24 @@ def _stamp(time: typing.Any) -> int:
 
 def _day(day: datetime.date | str) -> str:
     return _in_utc(day).date().isoformat()
+
+
+def _in_background(work: typing.Callable[[], typing.Any]) -> concurrent.futures.Future[typing.Any]:
+    outcome: concurrent.futures.Future[typing.Any] = concurrent.futures.Future()
+
+    def run() -> None:
+        try:
+            outcome.set_result(work())
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return outcome
+
+
+def _any_of(futures: list[concurrent.futures.Future[typing.Any]], timeout_s: float | None = None) -> set[concurrent.futures.Future[typing.Any]]:
+    """Those that are done, once one is."""
+    return concurrent.futures.wait(futures, timeout_s, concurrent.futures.FIRST_COMPLETED).done
 
 
 def _unless_given_up(body, claim):

@@ -14,32 +14,18 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 HERE = Path(__file__).resolve().parents[2]
-sys.path[:0] = [str(HERE / "bin"), str(HERE / "clients/python")]
-import tercet  # noqa: E402
+sys.path.insert(0, str(HERE / "bin"))
 
 SUITE = runpy.run_path(str(HERE / "bin/suite"))
 DEAD_S, RETURNED_S = 10, 25
 # The batches of the last seconds before a fault are still on their way when it comes.
 EARLY_S = 2
-
-
-def ask(folder: Path, site: str, finished: threading.Event, waits: list[tuple[float, float]]) -> None:
-    """One analyst with our Python client, which is given the nodes of one site. A question that fails has waited for ever."""
-    client = tercet.Client.from_cluster(folder, site)
-    while not finished.wait(0.1):
-        asked = time.time()
-        try:
-            client.count()
-            waits.append((asked, time.time() - asked))
-        except tercet.TercetError:
-            waits.append((asked, math.inf))
 
 
 def describe_sites(names: list[str], folder: Path) -> Path:
@@ -64,7 +50,7 @@ def trouble(cluster: Any, victims: list[str], start: float, returned_s: int) -> 
             SUITE["tercet"](cluster.checkout, f"cluster start {cluster.folder} {name}")
 
 
-def report(history: Path, victims: list[str], first_death: float, returned_s: int, waits: list[tuple[float, float]]) -> None:
+def report(history: Path, victims: list[str], first_death: float, returned_s: int) -> None:
     with gzip.open(history) as file:
         lines = [json.loads(line) for line in file]
     phases = [("calm", first_death - DEAD_S)]
@@ -75,8 +61,11 @@ def report(history: Path, victims: list[str], first_death: float, returned_s: in
             phases.append(("it returns", death + DEAD_S))
     for (name, begin), (_, end) in zip(phases, [*phases[1:], ("", math.inf)]):
         p99_s, refusals = SUITE["service"](lines, begin, end)
-        slowest_s = max((wait for asked, wait in waits if begin <= asked < end), default=math.inf)
-        print(f"{name}: p99 {p99_s:.2f} s, {refusals} refusals, slowest question {slowest_s:.1f} s")
+        # An answer is [kind, asked, received, ...].
+        answers = [line["answer"] for line in lines if line.get("answer") and begin <= line["answer"][1] / 1000 < end]
+        slowest_s = max((answer[2] - answer[1] for answer in answers), default=math.inf) / 1000
+        unanswered = sum(answer[0].lower() == "unanswered" for answer in answers)
+        print(f"{name}: p99 {p99_s:.2f} s, {refusals} refusals, slowest question {slowest_s:.1f} s, {unanswered} unanswered")
 
 
 def main() -> int:
@@ -90,27 +79,23 @@ def main() -> int:
     parser.add_argument("--stay-down", action="store_true")
     arguments = parser.parse_args()
     returned_s = 0 if arguments.stay_down else RETURNED_S
-    names = [victim.partition(":")[0] for victim in arguments.victims]
     folder = Path(tempfile.mkdtemp(prefix="tercet-deaths"))
     cluster, history = SUITE["Cluster"](arguments.checkout, folder / "cluster"), folder / "load.jsonl.gz"
     sites = f"--topology {describe_sites(arguments.sites, folder)}"
     seconds = arguments.warm_up + len(arguments.victims) * (DEAD_S + returned_s)
-    waits: list[tuple[float, float]] = []
     try:
         SUITE["tercet"](cluster.checkout, f"cluster up {cluster.folder} {sites} --nodes-per-site {arguments.nodes_per_site}")
         start = time.time() + 5
         words = (f"load -c {cluster.folder} {sites} --history {history} --rate {arguments.rate} --seconds {seconds}"
                  f" --start-at {int(1000 * start)}")
         with subprocess.Popen(SUITE["command"](HERE, words), stdout=subprocess.DEVNULL):
-            for site in {node["site"] for node in cluster.nodes() if node["name"] in names}:
-                threading.Thread(target=ask, args=(cluster.folder, site, cluster.finished, waits), daemon=True).start()
             trouble(cluster, arguments.victims, start + arguments.warm_up, returned_s)
     finally:
         cluster.finished.set()
         SUITE["tercet"](cluster.checkout, f"cluster down {cluster.folder}")
         for data in cluster.folder.glob("*/files"):
             shutil.rmtree(data.parent)
-    report(history, arguments.victims, start + arguments.warm_up, returned_s, waits)
+    report(history, arguments.victims, start + arguments.warm_up, returned_s)
     print(f"The logs and the history are in {folder}.")
     return subprocess.run(SUITE["command"](HERE, f"verify {history} --depth sample")).returncode
 

@@ -1,5 +1,7 @@
 package dev.tercet.client;
 
+import java.util.stream.IntStream;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
@@ -45,6 +47,7 @@ public final class NodeClient extends Requests {
     private final boolean isBackfill;
     private final LongSupplier callTimes;
     private final PauseDetector pauses;
+    private final List<PauseDetector> others;
 
     /** @param site null if not known */
     public NodeClient(Transport transport, URI url, @Nullable String site) {
@@ -59,6 +62,30 @@ public final class NodeClient extends Requests {
         this.url = url;
         this.site = site;
         this.pauses = new PauseDetector(transport, url);
+        this.others = List.of();
+    }
+
+    private NodeClient(NodeClient node, List<PauseDetector> others) {
+        this.callTimes = node.callTimes;
+        this.isBackfill = node.isBackfill;
+        this.transport = node.transport;
+        this.url = node.url;
+        this.site = node.site;
+        this.pauses = node.pauses;
+        this.others = others;
+    }
+
+    /**
+     * The same node, for requests that can be repeated at another of these. They leave it once it has been silent for
+     * under a second while one of the next two answers. A change still waits for longer, since leaving puts it in doubt.
+     */
+    public NodeClient among(List<NodeClient> nodes) {
+        int place = nodes.indexOf(this);
+        return new NodeClient(
+                this,
+                IntStream.range(1, Math.min(3, nodes.size()))
+                        .mapToObj(step -> nodes.get((place + step) % nodes.size()).pauses)
+                        .toList());
     }
 
     NodeClient forBackfill() {
@@ -223,18 +250,19 @@ public final class NodeClient extends Requests {
 
     /** Call {@link #requireLive} first. */
     byte[] sendChange(String method, String target, byte[] json) {
-        return exchange(request(target, OPERATION_TIMEOUT)
+        return new NodeClient(this, List.of()).exchange(request(target, OPERATION_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .method(method, BodyPublishers.ofByteArray(json)));
     }
 
-    boolean isPaused() {
+    /** Whether it has been found silent, and has not answered since. */
+    public boolean isPaused() {
         return pauses.isPaused();
     }
 
     /** Begins to find out whether it {@link #isPaused}. */
     void probe() {
-        var _ = pauses.probe();
+        pauses.probe();
     }
 
     /** Any server may say 200 to a change, and a paused node would carry it out whenever it woke. */
@@ -272,7 +300,7 @@ public final class NodeClient extends Requests {
 
     /** Waits for something from the node, but gives up within 5 s if the node is paused. */
     <T> T whileLive(CompletableFuture<T> awaited) throws IOException {
-        return pauses.await(awaited);
+        return pauses.await(awaited, others);
     }
 
     private HttpRequest.Builder request(String target, Duration timeout) {

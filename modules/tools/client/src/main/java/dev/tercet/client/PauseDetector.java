@@ -1,5 +1,8 @@
 package dev.tercet.client;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -12,17 +15,30 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out within 4 s that a node is paused. Its kernel still accepts connections and bytes, so one request cannot
- * tell it from a slow upload. While a reply is overdue, the node is therefore asked for {@code /livez} once a second,
- * however many requests are waiting. Thread-safe.
+ * Finds out that a node is paused or has lost power: within a second if another node answers meanwhile, and else within 4 s.
+ * A paused node's kernel still accepts connections and bytes, so one request cannot tell it from a slow upload. While a
+ * reply is overdue, the node is therefore asked for {@code /livez} again and again, however many requests are waiting.
+ * Thread-safe.
  */
 final class PauseDetector {
-    private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
+    private static final Duration PROBE_EVERY = Duration.ofMillis(350);
+
+    /** A probe that has gone unanswered for this long is compared with one of other nodes. */
+    private static final Duration SUSPECT_AFTER = Duration.ofMillis(500);
+
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+    /**
+     * @param answered is done only if the node replies
+     * @param overdue is done only if the node has been silent for long enough to be suspected
+     * @param ended is done when the next probe is due
+     */
+    private record Probe(
+            CompletableFuture<Void> answered, CompletableFuture<Void> overdue, CompletableFuture<Void> ended) {}
 
     private final Transport transport;
     private final URI livez;
-    private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
+    private @Nullable Probe latest;
     private volatile boolean paused;
 
     PauseDetector(Transport transport, URI node) {
@@ -39,40 +55,81 @@ final class PauseDetector {
         return wasPaused;
     }
 
-    /** Waits for the reply for as long as the node answers probes, and abandons the request otherwise. */
-    <T> T await(CompletableFuture<T> reply) throws IOException {
+    /**
+     * Waits for the reply for as long as the node answers probes, and abandons the request otherwise.
+     *
+     * @param others where the request could go instead. If one of them answers, the silence is not this machine's doing.
+     */
+    <T> T await(CompletableFuture<T> reply, List<PauseDetector> others) throws IOException {
         try {
             // A node that was paused earlier may have woken since.
-            for (CompletableFuture<Void> next = paused ? probe() : afterOneInterval(); ; next = probe()) {
-                Transport.result(CompletableFuture.anyOf(reply, next));
-                if (reply.isDone()) {
-                    return Transport.result(reply);
+            if (!paused) {
+                Transport.result(CompletableFuture.anyOf(reply, after(PROBE_EVERY)));
+            }
+            while (!reply.isDone()) {
+                Probe probe = current();
+                Transport.result(CompletableFuture.anyOf(reply, probe.ended, probe.overdue));
+                if (!reply.isDone() && !probe.ended.isDone()) {
+                    Stream<CompletableFuture<?>> elsewhere = others.stream().map(other -> other.current().answered);
+                    Transport.result(CompletableFuture.anyOf(
+                            Stream.concat(Stream.of(reply, probe.ended), elsewhere).toArray(CompletableFuture[]::new)));
                 }
-                if (paused) {
+                if (!reply.isDone() && (probe.ended.isDone() ? paused : markPaused(probe))) {
                     throw new HttpTimeoutException("it does not answer /livez either, and seems to be paused");
                 }
             }
+            return Transport.result(reply);
         } finally {
             reply.cancel(true);
         }
     }
 
-    /** Done when the next probe is due. Only silence counts: an error shows that the process is running or gone. */
-    synchronized CompletableFuture<Void> probe() {
-        if (round.isDone()) {
-            CompletableFuture<?> answered = transport
+    void probe() {
+        current();
+    }
+
+    /** Returns whether it is, which it is not if the probe has been answered after all. */
+    private synchronized boolean markPaused(Probe outrun) {
+        if (outrun.answered.isDone()) {
+ return false;
+}
+ paused = true;
+ return true;
+    }
+
+    /** Only silence counts: an error shows that the process is running or gone. */
+    private synchronized Probe current() {
+        if (latest == null || latest.ended.isDone()) {
+            CompletableFuture<Void> answered = new CompletableFuture<>();
+            CompletableFuture<Void> overdue = new CompletableFuture<>();
+            CompletableFuture<?> heard = transport
                     .sendAsync(HttpRequest.newBuilder(livez).timeout(PROBE_TIMEOUT), BodyHandlers.discarding())
-                    .handle((_, failure) -> paused = failure != null && isTimeout(failure.getCause()));
-            round = CompletableFuture.allOf(answered, afterOneInterval());
+                    .handle((_, failure) -> hear(answered, failure));
+            var _ = after(SUSPECT_AFTER).thenRun(() -> {
+                if (!heard.isDone()) {
+                    overdue.complete(null);
+                }
+            });
+            latest = new Probe(answered, overdue, CompletableFuture.allOf(heard, after(PROBE_EVERY)));
         }
-        return round;
+        return latest;
+    }
+
+    private boolean hear(CompletableFuture<Void> answered, @Nullable Throwable failure) {
+        if (failure == null) {
+            answered.complete(null);
+        }
+        synchronized (this) {
+            paused = failure != null && isTimeout(failure.getCause());
+            return paused;
+        }
     }
 
     private static boolean isTimeout(@Nullable Throwable failure) {
         return failure instanceof HttpTimeoutException || failure instanceof TimeoutException;
     }
 
-    private static CompletableFuture<Void> afterOneInterval() {
-        return new CompletableFuture<Void>().completeOnTimeout(null, PROBE_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+    private static CompletableFuture<Void> after(Duration time) {
+        return new CompletableFuture<Void>().completeOnTimeout(null, time.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

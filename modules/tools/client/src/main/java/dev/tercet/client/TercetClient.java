@@ -261,7 +261,7 @@ public final class TercetClient extends Requests {
                 Optional<Attempt> refusal = producer != null && isOld
                         ? unlessRemembered(home, producer, sequence, firstSent)
                         : Optional.empty();
-                return refusal.orElseGet(() -> sending.to(node, notAfter));
+                return refusal.orElseGet(() -> sending.to(node.among(homeNodes.all()), notAfter));
             });
             inDoubt |= attempt instanceof Attempt.Unknown;
             mayBeSaved.set(inDoubt);
@@ -516,7 +516,7 @@ public final class TercetClient extends Requests {
                     continue;
                 }
                 try {
-                    T answer = call.apply(node);
+                    T answer = call.apply(node.among(nodes.all()));
                     if (failure != null) {
                         nodes.moveTo(node);
                     }

@@ -39,6 +39,7 @@ final class Analysts {
     private final Load load;
     private final List<Long> watch;
     private final List<NodeClient> nodes;
+    private final Balancer balancer;
     private final Recorder recorder;
     private final List<Question> mix = new ArrayList<>();
 
@@ -46,6 +47,7 @@ final class Analysts {
         this.load = load;
         this.watch = watch;
         this.nodes = nodes;
+        this.balancer = new Balancer(nodes);
         this.recorder = recorder;
         mix.addAll(Collections.nCopies(5, this::count));
         mix.addAll(Collections.nCopies(4, this::oneSubscriber));
@@ -82,7 +84,7 @@ final class Analysts {
         long askedMs = System.currentTimeMillis();
         Reply reply;
         try {
-            reply = question.apply(Feed.any(nodes), moment);
+            reply = askAny(question, moment);
             if (reply.watermark < moment.minWatermark()) {
                 recorder.problem("monotone: %d answers a question for %d or later"
                         .formatted(reply.watermark, moment.minWatermark()));
@@ -99,6 +101,20 @@ final class Analysts {
                 reply.rows,
                 reply.rings));
         return reply.kind != Kind.UNANSWERED;
+    }
+
+    /** As our clients do, it goes to another node if the first is dead or starting. Any other refusal stands. */
+    private Reply askAny(Question question, Moment moment) {
+        NodeClient node = balancer.next();
+        try {
+            return question.apply(node.among(nodes), moment);
+        } catch (TercetException e) {
+            if (node.isPaused() || !node.isReady()) {
+                balancer.leaveOut(node);
+                return question.apply(balancer.next().among(nodes), moment);
+            }
+            throw e;
+        }
     }
 
     private Reply count(NodeClient node, Moment moment) {

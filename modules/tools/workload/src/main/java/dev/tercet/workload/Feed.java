@@ -173,7 +173,7 @@ final class Feed {
         /** Returns whether the outcome is settled. */
         private boolean send(byte[] body) {
             NodeClient node = balancer.next();
-            switch (node.send(producer, sequence, body)) {
+            switch (node.among(nodes).send(producer, sequence, body)) {
                 case Attempt.Acknowledged saved -> {
                     stamp = saved.stamp();
                     outcome = History.Outcome.SAVED;
