@@ -121,6 +121,6 @@ A token's half [shrinks with the shared rest](bugs/one-token-held-the-kept-heap.
 
 - Clients' connections, tunnels, gateways and the indexes of shard files are outside the budget.
 - The buffers of each leader, tally and gateway have fixed sizes, so a small heap holds only so many parts. [A node checks that when it starts](bugs/heap-too-small-for-its-parts.md).
-- The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
+- The block of one shard of a tally. The credits themselves now go [in bulk](credits-in-bulk.md).
 - The encoding of batches of up to 10,000 records, at half a megabyte for each of at most 256 threads.
 - The deltas on the way forward after a long rewind, [if the disk has filled up meanwhile](bugs/long-rewind-passes-the-budget.md).

@@ -44,11 +44,14 @@ From 256 files on, a log's file ends only when it is full, since each stays open
 
 ## Measured
 
-HUBS
+`experiments/failover/two_hubs.py` ran three sites of one node, with one part and the least heap that a node accepts, 352 MB. Two numbers got **30 million common contacts**, all in one region, and were then joined.
+The edge was counted after 34 s, on four cores that the three nodes shared with other work. The count was 30,000,000, all 500 sampled contacts were right, and no node ended. That is one run. The old code was not run again: it had counted 6 million with 256 MB, and 16 million with 512 MB.
 
 ## What failed
 
 - **Gossip halted the node** when a spilled page of headers was damaged, since a report's fingerprints had never been able to fail. Three of the first twelve seeds of upkeep found that.
+- **A reader that came too early deleted the file.** A replica that lacked it took the path for damage, and its deletion raced with the file's arrival. A tester saw 51 needless restarts of parts on real processes, with a limit of 200 subscribers. The simulation had passed.
+- The same run sent several large entries as bare headers in one message. The code had assumed that a large entry is larger than a message, which only the shipped values ensure.
 - The first pages had a lock, so that they could be freed. Protocol code may have none, so their memory is now used again and never freed, and a reader checks afterwards that the page was not given up.
 
 ## What is left

@@ -33,6 +33,7 @@ So the rules were settled before the designs. **Everything on this page is reaso
 | Two kinds of item in a team's messages, from the first epoch of the new rules | [Fewer rounds](few-rounds.md) |
 | The list of erasures in backups of format 8, and its pages in the registry of a restored cluster | [A replay after a restore](bugs/offsets-that-went-back-undid-an-erasure.md#after-a-restore) |
 | Credits of version 5, whose rows are in a Rice code. With them an erased number always gets a row in its tally's log | [The lean tally](lean-tally.md#credits-in-fewer-bytes), whose own files did not have to change |
+| A note among the credits, with a file of rows beside it, and a call for the blocks of a large entry | [Credits in bulk](credits-in-bulk.md) |
 | A file for each tally shard and UTC day, their list, the stamp from which the cluster keeps them, and their rows in backups of format 8 | [Surges over days](days.md) |
 
 The calls for comparing replicas and for [voters' detours](voter-detours.md) are not gated. Voters run before the record can be read, and an older node simply refuses both.

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import numpy.typing as npt
 
 HERE = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(HERE / "clients/python"))
@@ -19,7 +20,7 @@ HUBS = (4_700_000_000_001, 4_700_000_000_002)
 BATCH = 250_000
 
 
-def contacts(first: int, end: int) -> np.ndarray:
+def contacts(first: int, end: int) -> npt.NDArray[np.int64]:
     """They all live in one region, so one tally gets every credit."""
     return HUBS[1] + 1 + np.arange(first, end, dtype=np.int64) * 997
 

@@ -265,7 +265,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T stood still when one replica was down and the other had lost its totals](stuck-beside-a-dead-twin.md)
 - [Status was redundant while a replica synced nothing](unsynced-shadow-passed.md)
 - [A cluster that has grown from two sites to three cannot retire a founding site](third-site-allows-no-retirement.md)
-- [A retirement after hours takes over 30 s to make T fresh](late-retirement-is-slow.md) (**open**)
+- [A retirement after hours took over 30 s to make T fresh](late-retirement-is-slow.md)
 
 ## Links and gossip
 
@@ -575,7 +575,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T is stale once if counting suddenly becomes far slower](capacity-that-falls-at-once.md) (**open**)
 - [`tercet certs` ignored a new alias, and a renewal dropped the old ones](certificates-lost-their-aliases.md)
 - [A dense batch of edges that the graph already has was refused as too costly](dense-repeats-refused.md)
-- [One edge between two hubs can outgrow the heap](edge-between-two-hubs.md) (**open**)
+- [One edge between two hubs could outgrow the heap](edge-between-two-hubs.md)
 - [A lane kept its least backlog after counting had slowed](least-backlog-outlived-its-speed.md)
 - [A local watch ran ahead of the node's local answers](local-watch-ran-ahead.md)
 - [Python's erasure was acknowledged, and erased nobody](python-erased-nobody.md)

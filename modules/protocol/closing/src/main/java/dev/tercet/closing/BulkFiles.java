@@ -78,10 +78,14 @@ final class BulkFiles {
     /** @param isLogged whether the replica's log has the epoch now, and so its file must be here */
     void serve(Bulk.Ask ask, BooleanSupplier isLogged, Consumer<Bulk.Piece> out) {
         String name = Long.toString(ask.epoch());
-        try {
-            if (!has(ask.epoch())) {
-                throw corrupt();
+        if (!has(ask.epoch())) {
+            if (isLogged.getAsBoolean()) {
+                onDamage.run();
             }
+            // As a rule it is about to come, so nothing may be deleted.
+            throw new TercetException(ErrorCode.NOT_READY, "that node lacks the credits of epoch " + ask.epoch());
+        }
+        try {
             try (Disk.File file = scheduler.offload(() -> disk.open(folder + "/" + name))) {
                 for (Place place : scheduler.offload(() -> places(file, ask))) {
                     out.accept(scheduler.offload(() -> read(file, place)));

@@ -82,7 +82,8 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
 
     /** Whether this entry, given whole, was made by a replica that had the same changes as this one until then. */
     boolean continues(Entry before, byte[] whole) {
-        return continues(before, end -> Arrays.copyOfRange(whole, end - Checksums.BYTES, end));
+        return whole.length == bytes()
+                && continues(before, end -> Arrays.copyOfRange(whole, end - Checksums.BYTES, end));
     }
 
     /** @param checksumBefore gives the last bytes of the block that ends there */

@@ -290,7 +290,10 @@ final class Session {
     /** A large one comes alone. */
     private List<Stored> firstFew(List<Stored> entries) {
         List<Stored> few = Stored.firstBytes(entries, tuning.copyBytes);
-        return few.size() > 1 && others.isLarge(few.getLast().entry()) ? few.subList(0, few.size() - 1) : few;
+        long small = few.stream()
+                .takeWhile(stored -> !others.isLarge(stored.entry()))
+                .count();
+        return few.subList(0, (int) Math.min(few.size(), Math.max(1, small)));
     }
 
     /** Returns false, before it sends any, unless the entry is here and intact. */

@@ -1,7 +1,5 @@
 package dev.tercet.client;
 
-import java.util.stream.IntStream;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
@@ -27,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,9 +249,10 @@ public final class NodeClient extends Requests {
 
     /** Call {@link #requireLive} first. */
     byte[] sendChange(String method, String target, byte[] json) {
-        return new NodeClient(this, List.of()).exchange(request(target, OPERATION_TIMEOUT)
-                .header("Content-Type", "application/json")
-                .method(method, BodyPublishers.ofByteArray(json)));
+        return new NodeClient(this, List.of())
+                .exchange(request(target, OPERATION_TIMEOUT)
+                        .header("Content-Type", "application/json")
+                        .method(method, BodyPublishers.ofByteArray(json)));
     }
 
     /** Whether it has been found silent, and has not answered since. */

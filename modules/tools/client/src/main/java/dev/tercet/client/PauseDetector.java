@@ -1,17 +1,16 @@
 package dev.tercet.client;
 
-import java.util.List;
-import java.util.stream.Stream;
-
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,8 +70,8 @@ final class PauseDetector {
                 Transport.result(CompletableFuture.anyOf(reply, probe.ended, probe.overdue));
                 if (!reply.isDone() && !probe.ended.isDone()) {
                     Stream<CompletableFuture<?>> elsewhere = others.stream().map(other -> other.current().answered);
-                    Transport.result(CompletableFuture.anyOf(
-                            Stream.concat(Stream.of(reply, probe.ended), elsewhere).toArray(CompletableFuture[]::new)));
+                    Transport.result(CompletableFuture.anyOf(Stream.concat(Stream.of(reply, probe.ended), elsewhere)
+                            .toArray(CompletableFuture[]::new)));
                 }
                 if (!reply.isDone() && (probe.ended.isDone() ? paused : markPaused(probe))) {
                     throw new HttpTimeoutException("it does not answer /livez either, and seems to be paused");
@@ -91,10 +90,10 @@ final class PauseDetector {
     /** Returns whether it is, which it is not if the probe has been answered after all. */
     private synchronized boolean markPaused(Probe outrun) {
         if (outrun.answered.isDone()) {
- return false;
-}
- paused = true;
- return true;
+            return false;
+        }
+        paused = true;
+        return true;
     }
 
     /** Only silence counts: an error shows that the process is running or gone. */
