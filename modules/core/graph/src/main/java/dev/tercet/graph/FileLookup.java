@@ -7,8 +7,8 @@ import java.util.stream.IntStream;
  * read as far ahead as the cache has room. Like {@link Rows}, it takes one step at a time for a whole batch.
  */
 final class FileLookup {
-    /** Copying a page costs as much as several reads. So a cold cache fills by degrees, and no epoch pays for all of it. */
-    private static final int LOOKUPS_PER_COPY = 4;
+    /** Copying a page costs as much as several reads, so an epoch leaves most of that to the {@link Halving}s. */
+    private static final int LOOKUPS_PER_COPY = 16;
 
     private final ShardGroup group;
     private final Entries entries;

@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.offheap.Memory;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * over twice as many lookups as whole pages would in the same memory, and faster. A file never changes, so they cannot go
  * out of date.
  *
- * <p>Each is a {@link HalfPage}. Pages are copied as lookups come to them, until there is no more room.
+ * <p>Each is a {@link HalfPage}. Most of the room is filled in order, by {@link Halving}s. Lookups copy the pages that they
+ * come to first, and so choose what fills the rest.
  */
 final class HalfPages implements AutoCloseable {
     private static final int MAX_SLAB_BITS = 21;
@@ -16,6 +18,9 @@ final class HalfPages implements AutoCloseable {
 
     /** The room grows in this many steps, so that whole pages give way no faster than their copies come. */
     private static final int STEPS = 6;
+
+    /** If not all pages fit, one part in this many of the room is left to those that lookups come to. */
+    private static final int CHOSEN_DIVISOR = 8;
 
     /** The place of a page whose copy would be no smaller. */
     private static final long NOT_WORTH_IT = -1;
@@ -35,6 +40,12 @@ final class HalfPages implements AutoCloseable {
     private long usedBytes = Long.BYTES;
 
     private long mostSlabs;
+
+    /** How far halvings may fill the slabs, once there is room for that. */
+    private long unaskedBytes;
+
+    /** The pages before this one have been given to a halving. */
+    private int nextPage;
 
     private @Nullable Halver halver;
 
@@ -70,7 +81,9 @@ final class HalfPages implements AutoCloseable {
         long indexBytes = (long) file.dataPages() * Long.BYTES;
         long allowed = Math.max(0, mostBytes - indexBytes) >>> slabBits;
         mostSlabs = Math.min(allowed, Math.max(mostSlabs, slabs.size + Math.ceilDiv(allowed, steps)));
+        unaskedBytes = (allowed << slabBits) - (allowed << slabBits) / CHOSEN_DIVISOR;
         if (slabs.size > mostSlabs) {
+            nextPage = 0;
             while (slabs.size > mostSlabs) {
                 memory.free(slabs.values[--slabs.size], 1L << slabBits);
             }
@@ -82,6 +95,7 @@ final class HalfPages implements AutoCloseable {
         if (places.length == 0 || !isOn()) {
             places = new long[isOn() ? file.dataPages() : 0];
             halver = null;
+            nextPage = 0;
         }
         return mostBytes();
     }
@@ -131,34 +145,59 @@ final class HalfPages implements AutoCloseable {
     }
 
     /**
-     * Copies a page that has no copy yet, if there is room. Its slab has room for a whole page from there on.
+     * Copies a page that has no copy yet, if there is room.
      *
      * @return whether that took any work
      */
     boolean offer(int page, long whole) {
-        long left = -usedBytes & (1L << slabBits) - 1;
-        long place = usedBytes + (left < Page.BYTES + HalfPage.PADDING ? left : 0);
-        if (place >>> slabBits >= mostSlabs || places[page] != 0) {
+        if (!wants(page)) {
             return false;
         }
         halver = halver == null ? new Halver(file.identity().sharding()) : halver;
-        int bytes = halver.halve(whole);
-        if (bytes == 0) {
-            places[page] = NOT_WORTH_IT;
-            return true;
+        put(page, halver.halve(whole));
+        return true;
+    }
+
+    /** The next pages that have no copy, as far as they are sure to fit. */
+    Optional<Halving> nextHalving(int mostPages) {
+        long room = Math.min(mostPages, (Math.min(unaskedBytes, mostSlabs << slabBits) - usedBytes) / Page.BYTES);
+        LongList pages = new LongList(0);
+        for (; nextPage < places.length && pages.size < room; nextPage++) {
+            if (places[nextPage] == 0) {
+                pages.add(nextPage);
+            }
         }
+        return pages.size == 0 ? Optional.empty() : Optional.of(new Halving(this, file, pages));
+    }
+
+    boolean wants(int page) {
+        return nextPlace() >>> slabBits < mostSlabs && places[page] == 0;
+    }
+
+    /** For a page that it {@link #wants}. */
+    void put(int page, long[] copy) {
+        if (copy.length == 0) {
+            places[page] = NOT_WORTH_IT;
+            return;
+        }
+        long place = nextPlace();
         if (place >>> slabBits == slabs.size) {
             slabs.add(memory.allocate(1L << slabBits));
         }
-        halver.writeTo(address(place), bytes);
+        Raw.write(copy, address(place));
         places[page] = place;
-        usedBytes = place + bytes;
-        return true;
+        usedBytes = place + (long) Long.BYTES * copy.length;
     }
 
     @Override
     public void close() {
         resize(0);
+    }
+
+    /** Its slab has room for a whole page from there on. */
+    private long nextPlace() {
+        long left = -usedBytes & (1L << slabBits) - 1;
+        return usedBytes + (left < Page.BYTES + HalfPage.PADDING ? left : 0);
     }
 
     private long address(long place) {

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** Makes a {@link HalfPage} from a whole one. A lookup waits for that, so it counts where it could sort. */
+/** Makes a {@link HalfPage} from a whole one. A lookup may wait for that, so it counts where it could sort. */
 final class Halver {
     /** Numbers are first divided into <i>blocks</i> by their length and so many more bits. That parts the countries. */
     private static final int BLOCK_BITS = 5;
@@ -56,8 +56,8 @@ final class Halver {
         this.sharding = sharding;
     }
 
-    /** Returns the bytes of the copy, or 0 if it would be larger than the page. */
-    int halve(long whole) {
+    /** Returns the words of the copy, or none if it would be larger than the page. */
+    long[] halve(long whole) {
         readLargerEnds(whole);
         List<Run> runs = formRuns();
         int keyBits = keys.size == 0 ? 0 : bitsOf(keys.values[keys.size - 1] - keys.values[0]);
@@ -71,7 +71,7 @@ final class Halver {
         }
         int length = (int) Math.ceilDiv(cellsAt + cellBits, Byte.SIZE);
         if (length > Page.BYTES) {
-            return 0;
+            return new long[0];
         }
         Arrays.fill(words, 0);
         long leastKey = keys.size == 0 ? 0 : keys.values[0];
@@ -84,14 +84,7 @@ final class Halver {
             add(keysAt + (long) keyBits * i, keys.values[i] - leastKey);
         }
         writeRuns(runs, upperAt, cellsAt);
-        return length;
-    }
-
-    /** Puts the last copy there, and up to a word of zeros after it. */
-    void writeTo(long address, int bytes) {
-        for (int word = 0; Long.BYTES * word < bytes; word++) {
-            Raw.set(address + (long) Long.BYTES * word, words[word]);
-        }
+        return Arrays.copyOf(words, Math.ceilDiv(length, Long.BYTES));
     }
 
     private void readLargerEnds(long whole) {

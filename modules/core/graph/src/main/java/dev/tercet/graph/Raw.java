@@ -47,6 +47,10 @@ final class Raw {
         MemorySegment.copy(from, 0, ALL, ValueLayout.JAVA_BYTE, address, bytes);
     }
 
+    static void write(long[] words, long address) {
+        MemorySegment.copy(words, 0, ALL, WORD, address, words.length);
+    }
+
     static MemorySegment segment(long address, long bytes) {
         return ALL.asSlice(address, bytes);
     }

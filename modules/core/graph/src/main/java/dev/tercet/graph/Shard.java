@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Dates;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public final class Shard implements AutoCloseable {
     private record Frozen(Delta delta, FileIdentity identity, Digest digest) {}
 
     private static final Delta NO_DELTA = new Delta(1);
+
+    /** Most records are repeats. So a shard starts as if it had been searched once for every this many pages. */
+    private static final int PAGES_PER_ASSUMED_LOOKUP = 8;
 
     private final PageCache cache;
     private FileRows stored;
@@ -49,6 +53,7 @@ public final class Shard implements AutoCloseable {
         halves = new HalfPages(file);
         active = new Delta(file.identity().sharding().shards());
         digest = layer.span.after();
+        lookups = file.dataPages() / PAGES_PER_ASSUMED_LOOKUP;
     }
 
     public ShardFile file() {
@@ -84,6 +89,11 @@ public final class Shard implements AutoCloseable {
             wholeReads /= 2;
         }
         return halves.resize(pays ? mostBytes : 0);
+    }
+
+    /** Empty while its half pages need no more copies, or have no room for them. */
+    public Optional<Halving> nextHalving(int mostPages) {
+        return halves.nextHalving(mostPages);
     }
 
     /** The subscriber's neighbours as far as this shard has them, ascending: all of them, or a hub's slice. */

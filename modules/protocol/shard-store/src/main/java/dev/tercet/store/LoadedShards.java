@@ -80,6 +80,16 @@ final class LoadedShards implements AutoCloseable {
         lock.run(work);
     }
 
+    /** For work that gives way to all other. It should end soon once the lock {@link #isWanted}. */
+    <T> T lockedWhenSpare(Supplier<T> work) {
+        return lock.getWhenSpare(work);
+    }
+
+    /** Any thread may ask. */
+    boolean isWanted() {
+        return lock.isWanted();
+    }
+
     Collection<LoadedShard> all() {
         return shards.values();
     }

@@ -6,12 +6,14 @@ import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.StoreTuning;
 import java.util.Collection;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Divides a node's memory among its replicas. The tallies take what they need, and so do rewound shards until they are spilled. Other deltas
  * are kept within their share by packing and rewriting the largest, and the page caches get the rest, so a graph that outgrows the
- * memory only gets slower. Replicas that compute come first for the caches.
+ * memory only gets slower. Replicas that compute come first for the caches. Where none does, it is those that follow
+ * a twin, since they may have to take over at any moment.
  */
 final class MemoryShares {
     /** Of what a cache is allowed. */
@@ -149,17 +151,22 @@ final class MemoryShares {
         adjustExtraShare(
                 computingFileBytes > allCacheBytes,
                 heldBytes + (onlyFollows ? headroomBytes() : 2 * tuning.wholePageBytes));
-        // A follower looks nothing up, so it gets what the others leave, and at least a little for the listings.
-        double followingShare = tuning.followerCacheWeight
-                * followingFileBytes
-                / Math.max(1, computingFileBytes + tuning.followerCacheWeight * followingFileBytes);
-        double followingBytes = followingFileBytes == 0
+        // The others look nothing up, so they get what the first leave, and at least a little for the listings.
+        Predicate<Replica> comesFirst = onlyFollows ? other -> !standsBy(other) : other -> !follows(other);
+        long firstFileBytes = replicas.get().stream()
+                .filter(comesFirst)
+                .mapToLong(MemoryShares::cachedBytes)
+                .sum();
+        long restFileBytes = computingFileBytes + followingFileBytes - firstFileBytes;
+        double restShare = tuning.followerCacheWeight
+                * restFileBytes
+                / Math.max(1, firstFileBytes + tuning.followerCacheWeight * restFileBytes);
+        double restBytes = restFileBytes == 0
                 ? 0
-                : Math.max(
-                        followingShare * allCacheBytes, allCacheBytes - AMPLE_CACHE_PER_FILE_BYTE * computingFileBytes);
-        double shareBytes = follows(replica)
-                ? followingBytes * fileBytes / Math.max(1, followingFileBytes)
-                : (allCacheBytes - followingBytes) * fileBytes / Math.max(1, computingFileBytes);
+                : Math.max(restShare * allCacheBytes, allCacheBytes - AMPLE_CACHE_PER_FILE_BYTE * firstFileBytes);
+        double shareBytes = comesFirst.test(replica)
+                ? (allCacheBytes - restBytes) * fileBytes / Math.max(1, firstFileBytes)
+                : restBytes * fileBytes / Math.max(1, restFileBytes);
         long allowed = Math.max(LoadedShards.LEAST_CACHE_BYTES, (long) shareBytes);
         // A resize empties a small cache, which therefore changes only in large steps. Half pages outlast it.
         long margin = Math.clamp(replica.shards.hasHalfPages() ? 0 : tuning.wholePageBytes, allowed / 50, allowed / 10);
@@ -170,8 +177,9 @@ final class MemoryShares {
                 && wanted > size + Math.min(size / 4, margin * 2)
                 && wanted + otherCacheBytes <= allCacheBytes;
         long next = size > allowed || isOutgrown ? wanted : size;
-        boolean mayHalve = !follows(replica) && next < tuning.halvedBelowShare * fileBytes;
-        long wholeBytes = Math.clamp(next / 8, tuning.wholePageBytes / 2, tuning.wholePageBytes);
+        boolean mayHalve = comesFirst.test(replica) && next < tuning.halvedBelowShare * fileBytes;
+        long wholeBytes = Math.max(
+                next / tuning.wholePageDivisor, Math.clamp(next / 8, tuning.wholePageBytes / 2, tuning.wholePageBytes));
         long halfBytes = mayHalve ? next - Math.min(next / 2, wholeBytes) : 0;
         if (next != size || halfBytes > 0 || replica.shards.hasHalfPages()) {
             replica.shards.resizeCache(next, halfBytes);
@@ -254,8 +262,15 @@ final class MemoryShares {
     }
 
     private boolean follows(Replica replica) {
-        return Math.min(replica.followingSinceMillis, replica.standingBySinceMillis)
-                < scheduler.monotonicMillis() - tuning.settledFollowerMillis;
+        return hasLasted(replica.followingSinceMillis) || standsBy(replica);
+    }
+
+    private boolean standsBy(Replica replica) {
+        return hasLasted(replica.standingBySinceMillis);
+    }
+
+    private boolean hasLasted(long sinceMillis) {
+        return sinceMillis < scheduler.monotonicMillis() - tuning.settledFollowerMillis;
     }
 
     /** Asks for packings where they pay, and then for rewrites of the largest deltas, until enough is on its way. */

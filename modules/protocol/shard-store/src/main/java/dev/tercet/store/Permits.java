@@ -10,6 +10,7 @@ final class Permits {
     private final Signal freed;
     private final ArrayDeque<Object> queue = new ArrayDeque<>();
     private int free;
+    private volatile boolean isWanted;
 
     Permits(Scheduler scheduler, int count) {
         this.freed = new Signal(scheduler);
@@ -19,11 +20,13 @@ final class Permits {
     <T> T get(Supplier<T> work) {
         Object ticket = new Object();
         queue.add(ticket);
+        isWanted = true;
         try {
             freed.await(() -> free > 0 && ticket.equals(queue.peek()));
             free--;
         } finally {
             queue.remove(ticket);
+            isWanted = !queue.isEmpty();
             if (free > 0) {
                 freed.fire();
             }
@@ -34,6 +37,17 @@ final class Permits {
             free++;
             freed.fire();
         }
+    }
+
+    /** The same for work that can wait. It lets all others go first, also those that come later. */
+    <T> T getWhenSpare(Supplier<T> work) {
+        freed.await(() -> free > 0 && queue.isEmpty());
+        return get(work);
+    }
+
+    /** Whether some task is waiting. Any thread may ask. */
+    boolean isWanted() {
+        return isWanted;
     }
 
     void run(Runnable work) {

@@ -53,6 +53,7 @@ final class Replica {
     private final Stores node;
     private final ClusterState state;
     private final Scrubber.Item scrub;
+    private final Warmer warmer;
 
     /** Every shard is loaded, and all stand at one epoch. */
     private boolean isWhole;
@@ -86,6 +87,7 @@ final class Replica {
         digests = new Digests(this, platform.scheduler());
         rewriter = new Rewriter(this, node);
         mender = new Mender(this, node);
+        warmer = new Warmer(this, node);
         mirror = new Mirror(
                 this, node, rule, rewriteEpochs() * state.record().settings().epochMs());
         scrub = node.membership.scrubber().register(scope, folder, this::scrub);
@@ -276,6 +278,7 @@ final class Replica {
         while (true) {
             node.memory.sleepUnlessSqueezed(node.tuning.syncMillis);
             node.memory.resizeCache(this);
+            warmer.review();
         }
     }
 

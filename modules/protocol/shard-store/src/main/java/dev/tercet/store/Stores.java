@@ -45,6 +45,7 @@ public final class Stores {
     final Spoilage spoilage;
     final SpillRoom spillRoom;
     final Permits rewrites;
+    final Permits halvings;
     final Permits copies;
     /** Apart from the copies, which may be waiting for a narrow link. */
     final Permits takes;
@@ -62,7 +63,8 @@ public final class Stores {
         debt = new Debt(tuning.unsavedEntriesPerThread * platform.threads(), this::replicas);
         spoilage = new Spoilage(platform, membership.state());
         spillRoom = new SpillRoom(this, platform, this::replicas);
-        rewrites = new Permits(platform.scheduler(), Math.max(1, platform.threads() / tuning.threadsPerRewrite));
+        rewrites = new Permits(platform.scheduler(), upkeepThreads());
+        halvings = new Permits(platform.scheduler(), upkeepThreads());
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
         takes = new Permits(platform.scheduler(), tuning.concurrentCopies);
         Network network = membership.network();
@@ -75,6 +77,11 @@ public final class Stores {
         network.serve(Digest.OF_GRAPH, ask -> opened(ask.part()).digests.at(ask.epoch()));
         network.serveStream(Calls.PAGES, this::sendPages);
         network.serveStream(Calls.LAYER, this::sendLayer);
+    }
+
+    /** How many rewrites may run at a time, and as many halvings. */
+    int upkeepThreads() {
+        return Math.max(1, platform.threads() / tuning.threadsPerRewrite);
     }
 
     private Patch patch(Calls.Epochs epochs) {

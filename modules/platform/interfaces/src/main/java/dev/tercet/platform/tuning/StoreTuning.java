@@ -82,6 +82,12 @@ public final class StoreTuning extends DerivedSection {
     /** It keeps from half of this to all of it for whole pages, if it can, so that every strand can read ahead. */
     public final long wholePageBytes = shrink(16 << 20, 16 << 10);
 
+    /** A large cache keeps one part in this many for them, which holds what the next few epochs will read. */
+    public final int wholePageDivisor = 32;
+
+    /** So many pages are halved at a time in the background, which takes about 15 ms. */
+    public final int halvedPages = shrink(512, 2);
+
     /** When memory is short, a follower's files get this fraction of the cache that a leader's do. A sample must read ahead in it. */
     public final double followerCacheWeight = 0.03;
 
