@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ final class DueLists {
     void forEachDue(Calendar calendar, long position, long epoch, Visitor visitor) {
         dropOutdated(calendar, position);
         Sweeper sweeper = null;
-        Rows rows = new Rows();
+        Rows rows = Rows.uncounted();
         for (Visit visit : Visit.at(epoch, calendar)) {
             Entries listed = listOf(visit);
             if (listed == null) {
@@ -66,15 +67,13 @@ final class DueLists {
         }
     }
 
-    /** Reads what a step would have to read. */
-    void listAhead(Calendar calendar, long position, long epoch) {
+    /** Reads what the visit would have to read. Returns its list, which is empty if it would be too long. */
+    Entries listAhead(Calendar calendar, long position, Visit visit) {
         dropOutdated(calendar, position);
-        Sweeper sweeper = new Sweeper(group, calendar);
-        for (Visit visit : Visit.at(epoch, calendar)) {
-            if (listOf(visit) == null) {
-                new Listing(calendar, position, visit, null).fill(sweeper);
-            }
+        if (listOf(visit) == null) {
+            new Listing(calendar, position, visit, null).fill(new Sweeper(group, calendar));
         }
+        return Objects.requireNonNullElseGet(listOf(visit), Entries::new);
     }
 
     /**

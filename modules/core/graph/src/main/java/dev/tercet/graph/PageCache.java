@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class PageCache implements AutoCloseable {
     private static final int MIN_FRAMES = 2;
     private static final int MAX_PAGES_AHEAD = 512;
-    /** A page, and its cells in the four arrays below. */
-    private static final int FRAME_BYTES = Page.BYTES + 8 + 4 + 1 + 1;
+    /** A page, and its cells in the five arrays below. */
+    private static final int FRAME_BYTES = Page.BYTES + 8 + 4 + 1 + 1 + 1;
 
     /** Which frame holds each of a file's data pages. */
     static final class Table {
@@ -39,6 +39,12 @@ public final class PageCache implements AutoCloseable {
     private boolean[] used = {};
     /** Frames that wait for their read, and so may be neither evicted nor served. */
     private boolean[] loading = {};
+
+    /** Frames that were {@linkplain #readEarly read early}, and that no epoch has used yet. */
+    private boolean[] early = {};
+
+    private int earlyFrames;
+    private boolean isReadingEarly;
 
     private final LongList queue = new LongList();
     private int hand;
@@ -87,6 +93,24 @@ public final class PageCache implements AutoCloseable {
         }
     }
 
+    /**
+     * Runs some work that wants pages for a later epoch, and reads them. It does nothing while half of the frames hold such
+     * pages, since more would be evicted before their turn.
+     */
+    void readEarly(Runnable work) {
+        if (earlyFrames < pages.length / 2) {
+            isReadingEarly = true;
+            try {
+                work.run();
+                if (queue.size > 0) {
+                    fetch();
+                }
+            } finally {
+                isReadingEarly = false;
+            }
+        }
+    }
+
     /** Pages that are read ahead must not evict each other, or those in use, before their turn comes. */
     boolean hasRoomAhead() {
         return queue.size < Math.min(MAX_PAGES_AHEAD, pages.length / 4);
@@ -110,6 +134,9 @@ public final class PageCache implements AutoCloseable {
             }
         }
         used[frame] = true;
+        if (early[frame] && !isReadingEarly) {
+            setEarly(frame, false);
+        }
         return memory.address(frame);
     }
 
@@ -145,6 +172,7 @@ public final class PageCache implements AutoCloseable {
         pages = Arrays.copyOf(pages, count);
         used = Arrays.copyOf(used, count);
         loading = Arrays.copyOf(loading, count);
+        early = Arrays.copyOf(early, count);
     }
 
     private void enqueue(Table table, int page) {
@@ -158,6 +186,7 @@ public final class PageCache implements AutoCloseable {
         owners[frame] = table;
         pages[frame] = page;
         loading[frame] = true;
+        setEarly(frame, isReadingEarly);
         table.frames[page] = frame;
         queue.add(frame);
     }
@@ -208,6 +237,12 @@ public final class PageCache implements AutoCloseable {
         }
         owners[frame] = null;
         used[frame] = false;
+        setEarly(frame, false);
+    }
+
+    private void setEarly(int frame, boolean isEarly) {
+        earlyFrames += Boolean.compare(isEarly, early[frame]);
+        early[frame] = isEarly;
     }
 
     private void advanceHand() {

@@ -18,7 +18,7 @@ final class Rows {
     private static final int MAX_ENTRIES_AHEAD = 32 * BATCH;
 
     /** A row that is not long rarely spans more pages. */
-    private static final int SHORT_ROW_PAGES = 3;
+    static final int SHORT_ROW_PAGES = 3;
 
     private static final int LOOKUP_PAGES = 1;
 
@@ -55,6 +55,16 @@ final class Rows {
     private record LookedUp(Entries entries, int from, long[] states) {}
 
     private @Nullable LookedUp lookedUp;
+
+    /** What each of its reads adds to the figures by which a shard decides on {@link HalfPages}. */
+    private int weight = 1;
+
+    /** For reads that say nothing about the records: those of departures, and those that an epoch will repeat. */
+    static Rows uncounted() {
+        Rows rows = new Rows();
+        rows.weight = 0;
+        return rows;
+    }
 
     int size() {
         return size;
@@ -102,7 +112,7 @@ final class Rows {
         end = entries.rowEnd(end - 1);
         starts[count] = end;
         locate(group.shardOf(all[start]), count);
-        shard().lookups += isLookup ? size : 0;
+        shard().lookups += isLookup ? (long) weight * size : 0;
         return end;
     }
 
@@ -210,7 +220,7 @@ final class Rows {
 
     /** Prepares to read all the rows, or the starts of those that are long. */
     void fetch() {
-        shard().wholeReads += size;
+        shard().wholeReads += (long) weight * size;
         shard().active().prefetchRows(activeSlots, size, prefetch);
         shard().frozen().prefetchRows(frozenSlots, size, prefetch);
         for (int row = 0; row < rowsInFile; row++) {

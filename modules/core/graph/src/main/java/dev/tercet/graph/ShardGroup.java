@@ -62,16 +62,6 @@ public final class ShardGroup {
         return begin(half, Valuation.NONE);
     }
 
-    /**
-     * Reads now what the sweep needs for its step in a later epoch. It changes no result.
-     *
-     * @param position the epoch at whose end the shards stand
-     */
-    public ShardGroup listAhead(Calendar calendar, long position, long step) {
-        dueLists.listAhead(calendar, position, step);
-        return this;
-    }
-
     long sumOverShards(ToLongFunction<Shard> figure) {
         return Arrays.stream(members, 0, grouping.shardsPerGroup())
                 .mapToLong(figure)
@@ -81,6 +71,17 @@ public final class ShardGroup {
     /** The shard with the key's row, or with this group's slice of it. */
     Shard shardOf(long key) {
         return members[sharding.shardOfKey(key)];
+    }
+
+    /** Where the next few of some sorted entries end, as far as their shards share a cache. */
+    int endInCache(Entries entries, int from, int most) {
+        int end = from;
+        while (end < Math.min(entries.size(), from + most)
+                && shardOf(entries.key(end)).cache()
+                        == shardOf(entries.key(from)).cache()) {
+            end++;
+        }
+        return end;
     }
 
     /** The row of a subscriber or of a number that keeps books, as far as this group has it. */

@@ -29,7 +29,7 @@ final class Strand {
     final Entries toHubs = new Entries();
 
     private final Valuation valuation;
-    private final Rows rows = new Rows();
+    private final Rows rows;
 
     /** @param strands how many share the pass's limits */
     Strand(ShardGroup group, HalfEpoch half, Hubs hubs, Valuation valuation, Pass.Route route, int strands) {
@@ -37,6 +37,7 @@ final class Strand {
         this.half = half;
         this.hubs = hubs;
         this.valuation = valuation;
+        rows = half.departures() ? Rows.uncounted() : new Rows();
         renewals = new Renewals(group, valuation);
         outbox = new Outbox(group, strands);
         shipper = new Shipper(group, half, hubs, rows, outbox);

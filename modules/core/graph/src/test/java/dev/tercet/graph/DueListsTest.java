@@ -45,7 +45,7 @@ class DueListsTest {
             int departures = 0;
             for (long epoch = FIRST; epoch < FIRST + 200; epoch++) {
                 if (random.nextBoolean()) {
-                    group.listAhead(calendar, epoch - 1, epoch + random.nextInt(3));
+                    Samples.finish(Forecast.ofSweep(calendar, epoch - 1, epoch + random.nextInt(3)), group);
                 }
                 List<Long> due = dueIn(group, calendar, epoch);
                 assertThat(due).isEqualTo(dueIn(replica.group(grouping, 0), calendar, epoch));

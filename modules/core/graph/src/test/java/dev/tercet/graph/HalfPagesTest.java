@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.Dates;
 import dev.tercet.model.Numbers;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import net.jqwik.api.ForAll;
@@ -42,6 +44,46 @@ class HalfPagesTest {
         lookUp(true);
 
         assertThat(cache.reads()).isEqualTo(reads);
+    }
+
+    @Test
+    void halvingsFillThemBeforeAnyLookup() {
+        halveAhead(fileBytes);
+
+        lookUp(true);
+
+        assertThat(cache.reads()).isZero();
+    }
+
+    @Test
+    void halvingsLeaveSomeRoomForThePagesThatLookupsWant() {
+        halveAhead(fileBytes / 3);
+
+        assertThat(shard.halves().wants(shard.file().dataPages() - 1)).isTrue();
+        assertThat(shard.halves().wants(0)).isFalse();
+        lookUp(true);
+    }
+
+    @Test
+    void aHalvingThatComesTooLateChangesNothing() {
+        shard.resizeHalfPages(fileBytes);
+        Halving late = shard.nextHalving(5).orElseThrow();
+        late.make(disk);
+        shard.freeze(Samples.IDENTITY.epoch() + 1);
+        shard.install(disk.rewrite(shard));
+
+        late.install();
+
+        assertThat(shard.halves().wants(0)).isTrue();
+        lookUp(true);
+    }
+
+    @Test
+    void aHalvingLeavesADamagedPageForTheLookupToReport() {
+        disk.pagesOf(shard.file()).get(1)[100] ^= 1;
+        halveAhead(fileBytes);
+
+        assertThatThrownBy(() -> lookUp(true)).isInstanceOf(DamagedPageException.class);
     }
 
     /** A hub's edges are looked up at their larger ends. */
@@ -140,6 +182,16 @@ class HalfPagesTest {
         boolean hasDate = entries.neighbour(index) > Samples.ONE_SHARD.number(entries.key(index))
                 && entries.key(index) / (Sharding.KEY_MASK / 4) % 2 == 0;
         return hasDate ? 30_000_000 + (int) (entries.neighbour(index) % 100) : Dates.NONE;
+    }
+
+    private void halveAhead(long bytes) {
+        for (int step = 0; step < 12; step++) {
+            shard.resizeHalfPages(bytes);
+            for (Optional<Halving> next; (next = shard.nextHalving(7)).isPresent(); ) {
+                next.get().make(disk);
+                next.get().install();
+            }
+        }
     }
 
     private void fill(long bytes) {

@@ -92,4 +92,11 @@ final class Samples {
         probe.keepMarked();
         return probe.numbers.toArray();
     }
+
+    static void finish(Errand errand, ShardGroup group) {
+        boolean unfinished = true;
+        while (unfinished) {
+            unfinished = errand.advance(group);
+        }
+    }
 }

@@ -68,6 +68,7 @@ public enum Counter {
     GRAPH_RACES("Times that a replica of the graph began to compute beside its twin"),
     GRAPH_RACES_LOST("Times that a leader fell so far behind its twin that it copied the twin's epochs instead"),
     GRAPH_LETTERS_COMPARED("Messages that came from both leaders of a part, and were compared"),
+    GRAPH_HINTS("Times that a team mate told a leader which rows to read before their epoch"),
     GRAPH_LAGS("Times that a leader sent its site's tallies to another site, which was much faster"),
     SLOW_NODE_HANDOVERS("Times that this node gave its work to its neighbours, because it was much slower"),
     GRAPH_STANDBYS("Times that a replica left the computing to its duty's home site"),

@@ -63,6 +63,11 @@ public final class Graphs {
                         (listen, out) -> replicas.get(listen.sender()).leader().serve(listen, out));
         membership
                 .network()
+                .serve(
+                        Scout.HINT,
+                        hint -> replicas.get(hint.part()).leader().scout().take(hint));
+        membership
+                .network()
                 .serve(AgeSurvey.COST, part -> replicas.get(part).leader().millisPerEntry());
         membership
                 .network()

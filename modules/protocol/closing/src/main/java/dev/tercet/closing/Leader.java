@@ -58,6 +58,7 @@ final class Leader {
     private final CountingCost cost = new CountingCost();
     private final CopyCost copyCost;
     private final Sketcher sketcher;
+    private final Scout scout;
 
     /** The team mates whose latest request was for messages that are gone, and the epoch after which they need them. */
     private final Map<From<Integer>, Long> unserved = new HashMap<>();
@@ -73,7 +74,6 @@ final class Leader {
     private long work;
     private long records;
     private Agenda agenda = Agenda.EMPTY;
-    private long listedStep;
 
     Leader(Surroundings node, Part part, Scope scope, PartStore store, CreditLog credits) {
         this.node = node;
@@ -93,6 +93,7 @@ final class Leader {
                 record.settings().parts(),
                 platform.scheduler().monotonicMillis());
         this.sketcher = new Sketcher(node, part, scope, store);
+        this.scout = new Scout(node, part, store, () -> team);
         this.started = new Signal(platform.scheduler());
         this.stopwatch = new Stopwatch(platform);
     }
@@ -175,6 +176,10 @@ final class Leader {
         return sketcher;
     }
 
+    Scout scout() {
+        return scout;
+    }
+
     Stopwatch stopwatch() {
         return stopwatch;
     }
@@ -251,7 +256,9 @@ final class Leader {
                 Transfers transfers = new Transfers(node, scope, part, opened, assignment, store.position())) {
             // The lanes read ahead again while a step is computed, so it should hold little more than one epoch.
             long stepBytes = platform.tuning().feed().chunkBytes;
+            lanes.watch(scout::see);
             while (opened.isOpen()) {
+                scout.reach(store.position(), agenda, calendar);
                 Optional<RulesInForce> next = awaitNextRules();
                 if (next.isPresent() && next.get().rules().number() != rules.number()) {
                     return;
@@ -259,18 +266,9 @@ final class Leader {
                 calendar = calendar.with(state.progress().schedule().fading());
                 Stint stint = new Stint(opened, calendar, transfers, rules.format());
                 next.ifPresent(inForce -> compute(stint, lanes.next(stepBytes, pollMillis(), inForce.through())));
-                listAhead(calendar);
             }
-        }
-    }
-
-    /** Reads for the next step of the sweep while its epoch is still being filled, so that T does not wait for that. */
-    private void listAhead(Calendar calendar) {
-        long position = store.position();
-        long step = agenda.comingSweep(position, calendar).orElse(listedStep);
-        if (step != listedStep) {
-            listedStep = step;
-            stopwatch.during(Stage.COMPUTING, () -> store.compute(group -> group.listAhead(calendar, position, step)));
+        } finally {
+            scout.stop();
         }
     }
 
@@ -316,6 +314,7 @@ final class Leader {
         stopwatch.enter(Stage.COMPUTING);
         long ownMillis = stopwatch.ownMillis();
         Milestone.BEGUN.pass(epoch, part);
+        scout.reach(epoch, agenda, stint.calendar);
         EpochCloser.Closed closed;
         try (BulkWriter bulk = new BulkWriter(node, part, credits.bulk().draft(epoch), stint.format)) {
             closed = new EpochCloser(

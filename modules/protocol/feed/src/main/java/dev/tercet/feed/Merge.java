@@ -26,6 +26,7 @@ public final class Merge implements AutoCloseable {
     private final List<EpochBuffer> inputs = new ArrayList<>();
     private final StepSize stepSize;
     private final LongConsumer heap;
+    private Consumer<Chunk> watcher = _ -> {};
     private long bufferedBytes;
     private long stepBytes;
     private long cursor;
@@ -72,6 +73,11 @@ public final class Merge implements AutoCloseable {
             }
         });
         return this;
+    }
+
+    /** Shows it each feed's chunks as they arrive, which is before their epochs are complete. It must not wait. */
+    public void watch(Consumer<Chunk> arrivals) {
+        watcher = arrivals;
     }
 
     /**
@@ -162,6 +168,7 @@ public final class Merge implements AutoCloseable {
     private Consumer<Chunk> sinkOf(EpochBuffer input) {
         return chunk -> {
             input.append(chunk);
+            watcher.accept(chunk);
             bufferedBytes += chunk.bytes();
             heap.accept(bufferedBytes + stepBytes);
             if (complete() > cursor) {

@@ -80,9 +80,9 @@ final class LoadedShards implements AutoCloseable {
         lock.run(work);
     }
 
-    /** For work that gives way to all other. It should end soon once the lock {@link #isWanted}. */
-    <T> T lockedWhenSpare(Supplier<T> work) {
-        return lock.getWhenSpare(work);
+    /** For work that gives way to all other. It then takes the lock, and ends soon once that {@link #isWanted}. */
+    void awaitSpareTime() {
+        lock.awaitSpare();
     }
 
     /** Any thread may ask. */
@@ -143,6 +143,10 @@ final class LoadedShards implements AutoCloseable {
 
     boolean hasHalfPages() {
         return halfPageBytes > 0;
+    }
+
+    long wholePageBytes() {
+        return cacheBudgetBytes - halfPageBytes;
     }
 
     long pagesRead() {

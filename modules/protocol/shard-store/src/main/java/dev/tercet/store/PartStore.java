@@ -8,6 +8,7 @@ import dev.tercet.feed.Patch;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.DamagedPageException;
 import dev.tercet.graph.Duty;
+import dev.tercet.graph.Errand;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Shard;
 import dev.tercet.graph.ShardGroup;
@@ -244,6 +245,38 @@ public final class PartStore implements AutoCloseable {
         });
     }
 
+    /** Whether its epochs wait for the disk, and its cache has the room to read for them beforehand. */
+    public boolean gainsByReadingEarly() {
+        return opened != null
+                && opened.shards.cacheBytes() < opened.files.bytes()
+                && opened.shards.wholePageBytes() >= node.tuning.leastScoutedCacheBytes;
+    }
+
+    /** Returns when no task is using the shards, or waiting for them. */
+    public void awaitSpareTime() {
+        whole().shards.awaitSpareTime();
+    }
+
+    /**
+     * Runs an errand until another task wants the shards. Any task may call this.
+     *
+     * @return whether some of it is left. It is given up unless an epoch may be under way, with the group of {@link #compute}.
+     */
+    public boolean runErrand(Errand errand) {
+        return exclusively(replica -> {
+            ShardGroup shards = group;
+            return shards != null
+                    && scheduler.offload(() -> {
+                        while (errand.advance(shards)) {
+                            if (replica.shards.isWanted()) {
+                                return true;
+                            }
+                        }
+                        return false;
+                    });
+        });
+    }
+
     /** Applies a half-epoch in memory. Its epoch is the next one after the position that changes anything. */
     public void stage(List<Changes> changes) {
         exclusively(replica -> {
@@ -410,7 +443,8 @@ public final class PartStore implements AutoCloseable {
         LOG.warn("{}: no replica has what follows epoch {}, so it will be computed again", folder, epoch);
         replica.scope.close();
         scheduler.await(replica.scope.ended());
-        close();
+        // An errand runs in its caller's scope.
+        replica.shards.locked(this::close);
         opened = null;
         scheduler.offload(() -> ChangeLog.cut(node.platform.disk(), folder + Replica.CHANGES, epoch));
     }

@@ -39,10 +39,9 @@ final class Permits {
         }
     }
 
-    /** The same for work that can wait. It lets all others go first, also those that come later. */
-    <T> T getWhenSpare(Supplier<T> work) {
+    /** Returns when {@link #get} would not wait. All other tasks go first, also those that come later. */
+    void awaitSpare() {
         freed.await(() -> free > 0 && queue.isEmpty());
-        return get(work);
     }
 
     /** Whether some task is waiting. Any thread may ask. */

@@ -4,6 +4,7 @@ import dev.tercet.graph.Halving;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scheduler;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,7 @@ final class Warmer {
         tasks++;
         replica.scope.spawn("warm " + replica.folder, () -> {
             try {
-                for (Optional<Job> job; (job = replica.shards.lockedWhenSpare(this::next)).isPresent(); ) {
+                for (Optional<Job> job; (job = inSpareTime(this::next)).isPresent(); ) {
                     if (tasks < node.upkeepThreads()) {
                         addTask();
                     }
@@ -72,9 +73,14 @@ final class Warmer {
         } finally {
             job.file.users--;
         }
-        replica.shards.lockedWhenSpare(() -> {
+        inSpareTime(() -> {
             scheduler.offload(job.halving::install);
             return true;
         });
+    }
+
+    private <T> T inSpareTime(Supplier<T> work) {
+        replica.shards.awaitSpareTime();
+        return replica.shards.locked(work);
     }
 }

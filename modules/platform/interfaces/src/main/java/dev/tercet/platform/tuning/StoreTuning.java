@@ -88,6 +88,21 @@ public final class StoreTuning extends DerivedSection {
     /** So many pages are halved at a time in the background, which takes about 15 ms. */
     public final int halvedPages = shrink(512, 2);
 
+    /** A leader reads this far ahead of its epochs, which is two full ones at their usual length. */
+    public final long scoutedMillis = 1_000;
+
+    /** It remembers what to read for this many times as far, in case it is late. */
+    public final int scoutedLags = 8;
+
+    /** Of each epoch it looks at this many bytes of records and hints, which is about one pass. */
+    public final long scoutedBytes = shrink(1 << 20, 2_000);
+
+    /** With less room for whole pages, most would be evicted before their turn. */
+    public final long leastScoutedCacheBytes = shrink(32 << 20, 16 << 10);
+
+    /** A call to a team mate costs about as much as reading this many rows. */
+    public final int leastHintedRows = shrink(8, 1);
+
     /** When memory is short, a follower's files get this fraction of the cache that a leader's do. A sample must read ahead in it. */
     public final double followerCacheWeight = 0.03;
 
