@@ -245,9 +245,10 @@ public final class PartStore implements AutoCloseable {
         });
     }
 
-    /** Whether its epochs wait for the disk, and its cache has the room to read for them beforehand. */
+    /** Whether T waits for its disk, and its cache has the room to read for its epochs beforehand. */
     public boolean gainsByReadingEarly() {
         return opened != null
+                && opened.standingBySinceMillis == Long.MAX_VALUE
                 && opened.shards.cacheBytes() < opened.files.bytes()
                 && opened.shards.wholePageBytes() >= node.tuning.leastScoutedCacheBytes;
     }
