@@ -245,12 +245,13 @@ public final class PartStore implements AutoCloseable {
         });
     }
 
-    /** Whether T waits for its disk, and its cache has the room to read for its epochs beforehand. */
+    /** Whether T waits for its disk, and there are the cache and the processors to read for its epochs beforehand. */
     public boolean gainsByReadingEarly() {
         return opened != null
                 && opened.standingBySinceMillis == Long.MAX_VALUE
                 && opened.shards.cacheBytes() < opened.files.bytes()
-                && opened.shards.wholePageBytes() >= node.tuning.leastScoutedCacheBytes;
+                && opened.shards.wholePageBytes() >= node.tuning.leastScoutedCacheBytes
+                && scheduler.processorLoad() < node.tuning.mostScoutedLoad;
     }
 
     /** Returns when no task is using the shards, or waiting for them. */

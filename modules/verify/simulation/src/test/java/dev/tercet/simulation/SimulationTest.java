@@ -39,7 +39,6 @@ class SimulationTest {
             Counter.GRAPH_REWINDS,
             Counter.GRAPH_RACES_LOST,
             Counter.GRAPH_LETTERS_COMPARED,
-            Counter.GRAPH_HINTS,
             Counter.GRAPH_TRACED_EPOCHS,
             Counter.GRAPH_TRACE_FAILURES,
             Counter.HUB_CHANGES,
