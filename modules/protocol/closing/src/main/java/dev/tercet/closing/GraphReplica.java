@@ -98,7 +98,6 @@ final class GraphReplica implements HostedParts.Replica {
         Scope copying = scope.child();
         copying.spawn("follow credits of " + folder, this::keepCopyingCredits);
         scope.spawn("role of " + folder, this::keepChoosingRole);
-        scope.spawn("scout of " + folder, leader.scout()::run);
         scope.spawn("cost of " + folder, costKeeper::run);
         while (!creditFiles.isDamaged()) {
             try {

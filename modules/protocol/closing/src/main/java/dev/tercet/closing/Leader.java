@@ -93,7 +93,7 @@ final class Leader {
                 record.settings().parts(),
                 platform.scheduler().monotonicMillis());
         this.sketcher = new Sketcher(node, part, scope, store);
-        this.scout = new Scout(node, part, store, () -> team);
+        this.scout = new Scout(node, part, scope, store, () -> team);
         this.started = new Signal(platform.scheduler());
         this.stopwatch = new Stopwatch(platform);
     }

@@ -11,7 +11,7 @@ import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Rpc;
-import dev.tercet.platform.Signal;
+import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.StoreTuning;
 import dev.tercet.store.PartStore;
 import java.nio.ByteBuffer;
@@ -58,34 +58,23 @@ final class Scout {
     private final PartStore store;
     private final Supplier<Team> team;
     private final long reachEpochs;
-    private final Signal changed;
+    private final Scope scope;
     private final TreeMap<Long, Chores> byEpoch = new TreeMap<>();
 
     /** The leader has begun this epoch, or has passed it. */
     private long begun = Long.MAX_VALUE;
 
     private long expectedStep;
+    private boolean isRunning;
 
-    Scout(Surroundings node, Part part, PartStore store, Supplier<Team> team) {
+    Scout(Surroundings node, Part part, Scope scope, PartStore store, Supplier<Team> team) {
         this.node = node;
         this.tuning = node.platform().tuning().store();
         this.part = part;
         this.store = store;
         this.team = team;
         this.reachEpochs = Math.max(1, node.state().record().epochs(tuning.scoutedMillis));
-        this.changed = new Signal(node.platform().scheduler());
-    }
-
-    void run() {
-        while (true) {
-            changed.await(() -> nextEpoch() != null);
-            try {
-                advance();
-            } catch (TercetException e) {
-                // The store has noted any damage, and the leader learns of it with its next call.
-                byEpoch.clear();
-            }
-        }
+        this.scope = scope;
     }
 
     /** Until the leader next reaches an epoch. */
@@ -104,9 +93,7 @@ final class Scout {
             expectedStep = step;
             choresOf(step).errands.addFirst(Forecast.ofSweep(calendar, store.position(), step));
         }
-        if (nextEpoch() != null) {
-            changed.fire();
-        }
+        runIfDue();
     }
 
     /** Takes one lane's shares as they arrive. */
@@ -116,6 +103,7 @@ final class Scout {
                 choresOf(item.epoch()).shares.add(item.payload());
             }
         }
+        runIfDue();
     }
 
     boolean take(Hint hint) {
@@ -125,6 +113,7 @@ final class Scout {
             long[] keys = new long[hint.keys.length / Long.BYTES];
             ByteBuffer.wrap(hint.keys).asLongBuffer().get(keys);
             choresOf(hint.epoch).errands.addLast(RowFetch.of(keys));
+            runIfDue();
         }
         return isTaken;
     }
@@ -137,7 +126,6 @@ final class Scout {
                 && choresOf(epoch).bytes + bytes.length <= tuning.scoutedBytes;
         if (isWanted) {
             choresOf(epoch).bytes += bytes.length;
-            changed.fire();
         }
         return isWanted;
     }
@@ -154,6 +142,24 @@ final class Scout {
             }
         }
         return null;
+    }
+
+    private void runIfDue() {
+        if (!isRunning && nextEpoch() != null) {
+            isRunning = true;
+            scope.spawn("scout of " + part, () -> {
+                try {
+                    while (nextEpoch() != null) {
+                        advance();
+                    }
+                } catch (TercetException e) {
+                    // The store has noted any damage, and the leader learns of it with its next call.
+                    byEpoch.clear();
+                } finally {
+                    isRunning = false;
+                }
+            });
+        }
     }
 
     private void advance() {
