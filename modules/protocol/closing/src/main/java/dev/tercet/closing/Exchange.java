@@ -38,9 +38,10 @@ final class Exchange implements AutoCloseable {
     Exchange(Platform platform, Network network, Scope parent, Owner owner, Team team) {
         this.index = owner.part.index();
         this.changed = new Signal(platform.scheduler());
-        this.outbox = new Outbox(platform, owner.position.getAsLong());
+        KeptLetters kept = new KeptLetters(platform);
+        this.outbox = new Outbox(platform, kept, owner.position.getAsLong());
         this.scope = parent.child();
-        this.inbox = new Inbox(platform, network, scope, owner, team.parts(), changed);
+        this.inbox = new Inbox(platform, network, scope, owner, team.parts(), kept, changed);
         inbox.listenTo(team);
     }
 

@@ -50,7 +50,7 @@ final class Inbox {
     private int lacking;
 
     /** @param roundComplete is fired when {@link #hasRound} has become true */
-    Inbox(Platform platform, Network network, Scope scope, Exchange.Owner owner, int parts, Signal roundComplete) {
+    Inbox(Platform platform, Network network, Scope scope, Exchange.Owner owner, int parts, KeptLetters kept, Signal roundComplete) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().closing();
         this.network = network;
@@ -58,7 +58,7 @@ final class Inbox {
         this.owner = owner;
         this.roundComplete = roundComplete;
         this.taken = new Signal(scheduler);
-        this.referee = new Referee(platform, taken, owner.dispute());
+        this.referee = new Referee(platform, kept, taken, owner.dispute());
         this.senders = IntStream.range(0, parts)
                 .filter(index -> index != owner.part().index())
                 .mapToObj(Sender::new)

@@ -2,8 +2,6 @@ package dev.tercet.closing;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Counters;
-import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
@@ -22,15 +20,12 @@ final class Outbox implements AutoCloseable {
     /** A round is sent only after every part has sent the one before it, which shows that it has taken all earlier ones. */
     static final int LEAST_KEPT_ROUNDS = 2;
 
-    /** What the heap needs for a message, besides its content. */
-    private static final int OVERHEAD_BYTES = 32;
-
     private record Sent(List<byte[]> bodies, long bytes, long atMillis) {}
 
     private final Scheduler scheduler;
     private final ClosingTuning tuning;
     private final Signal changed;
-    private final Counters counters;
+    private final KeptLetters kept;
     private final long heartbeatMillis;
     private final TreeMap<Round, Sent> rounds = new TreeMap<>();
 
@@ -40,11 +35,11 @@ final class Outbox implements AutoCloseable {
     private long bytes;
     private boolean isClosed;
 
-    Outbox(Platform platform, long start) {
+    Outbox(Platform platform, KeptLetters kept, long start) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().closing();
         this.changed = new Signal(platform.scheduler());
-        this.counters = platform.counters();
+        this.kept = kept;
         this.heartbeatMillis = platform.tuning().feed().heartbeatMillis;
         this.floor = Round.lastOf(start);
     }
@@ -53,16 +48,16 @@ final class Outbox implements AutoCloseable {
     void send(Round round, List<byte[]> bodies) {
         long now = scheduler.monotonicMillis();
         Sent sent =
-                new Sent(bodies, bodies.stream().mapToLong(Outbox::heapBytes).sum(), now);
+                new Sent(bodies, bodies.stream().mapToLong(KeptLetters::heapBytes).sum(), now);
         rounds.put(round, sent);
         bytes += sent.bytes;
         while (rounds.size() > LEAST_KEPT_ROUNDS
-                && (bytes > tuning.keptLetterBytes
+                && (bytes > kept.mostBytes
                         || now - rounds.firstEntry().getValue().atMillis > tuning.keptLetterMillis)) {
             floor = rounds.firstKey();
             bytes -= rounds.pollFirstEntry().getValue().bytes;
         }
-        counters.hold(Holding.ROUNDS, bytes, sent.bytes);
+        kept.noteSent(bytes, sent.bytes);
         changed.fire();
     }
 
@@ -89,10 +84,6 @@ final class Outbox implements AutoCloseable {
         isClosed = true;
         rounds.clear();
         changed.fire();
-    }
-
-    static long heapBytes(byte[] body) {
-        return (long) OVERHEAD_BYTES + body.length;
     }
 
     private boolean awaitRoundAfter(Round round) {

@@ -56,6 +56,7 @@ final class Race {
     private final Queue<Spell> recent = new ArrayDeque<>();
 
     private boolean isAlone;
+    private long loadedUntilMillis = Long.MIN_VALUE;
     private boolean staysWarm;
     private boolean hasTimeToSpare;
     private Optional<String> loadedTwin = Optional.empty();
@@ -167,10 +168,16 @@ final class Race {
         if (staysWarm && busy > tuning.overloadedShare && (load > tuning.fullLoad || own > tuning.overworkedShare)) {
             saving.fail();
         }
-        boolean couldRace =
-                load < tuning.spareLoad && own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
+        boolean couldRace = !loaded.isEmpty()
+                && load < tuning.spareLoad
+                && own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
         // One burst of records wakes nobody, and one gap ends no race.
-        staysWarm = loaded.size() > (staysWarm ? 0 : recent.size() / 2)
+        boolean isLoaded = loaded.size() > (staysWarm ? 0 : recent.size() / 2);
+        long now = scheduler.monotonicMillis();
+        if (isLoaded) {
+            loadedUntilMillis = now + (isAlone ? tuning.idleWarmMillis : 0);
+        }
+        staysWarm = (isLoaded || staysWarm && now < loadedUntilMillis)
                 && (staysWarm || couldRace || busy < tuning.warmShare && load < tuning.fullLoad)
                 && !saving.isWaiting()
                 && state.record().topology().nodeNames(state.site()).size() >= tuning.leastRacingNodes;

@@ -1,7 +1,6 @@
 package dev.tercet.closing;
 
 import dev.tercet.platform.Counter;
-import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Signal;
 import java.util.Arrays;
@@ -41,26 +40,28 @@ final class Referee {
     private record Key(int part, Round round) {}
 
     private final Platform platform;
+    private final KeptLetters kept;
     private final Signal used;
     private final Consumer<String> dispute;
     private final LinkedHashMap<Key, Copy> firsts = new LinkedHashMap<>();
     private long bytes;
 
     /** @param used is fired when copies have been used */
-    Referee(Platform platform, Signal used, Consumer<String> dispute) {
+    Referee(Platform platform, KeptLetters kept, Signal used, Consumer<String> dispute) {
         this.platform = platform;
+        this.kept = kept;
         this.used = used;
         this.dispute = dispute;
     }
 
     /** Keeps a first copy until the second comes, or for as long as there is room. */
     void keep(Copy first) {
-        while (bytes > platform.tuning().closing().keptLetterBytes) {
-            bytes -= Outbox.heapBytes(firsts.pollFirstEntry().getValue().body);
+        while (bytes > kept.mostBytes) {
+            bytes -= KeptLetters.heapBytes(firsts.pollFirstEntry().getValue().body);
         }
         firsts.put(new Key(first.part, first.round), first);
-        bytes += Outbox.heapBytes(first.body);
-        platform.counters().hold(Holding.ROUNDS, bytes, Outbox.heapBytes(first.body));
+        bytes += KeptLetters.heapBytes(first.body);
+        kept.noteReceived(bytes, KeptLetters.heapBytes(first.body));
     }
 
     /** If the bytes differ, this waits until the first copy has been used. */
@@ -69,7 +70,8 @@ final class Referee {
         if (first == null) {
             return;
         }
-        bytes -= Outbox.heapBytes(first.body);
+        bytes -= KeptLetters.heapBytes(first.body);
+        kept.noteReceived(bytes, 0);
         platform.counters().increment(Counter.GRAPH_LETTERS_COMPARED);
         if (Arrays.equals(first.body, second.body)) {
             return;

@@ -33,7 +33,7 @@ class ExchangeTest {
     /** Only so many bytes of a message have any effect. */
     private static final int MEANT_BYTES = 3;
 
-    private final World world = new World(1, Topologies.of(3, 4)).bootAll();
+    private final World world = withSmallHeaps(new World(1, Topologies.of(3, 4))).bootAll();
     private final List<String> disputes = new ArrayList<>();
     private final List<Exchange> exchanges =
             IntStream.range(0, NODES.size()).mapToObj(this::join).toList();
@@ -67,6 +67,18 @@ class ExchangeTest {
 
         assertKeepsRoundsAfter(ROUNDS - 10);
         assertThat(platform(0).counters().mostBytes(Holding.ROUNDS)).isLessThanOrEqualTo(keptBytes);
+    }
+
+    @Test
+    void whatItKeepsForComparingCountsWithWhatItHasSent() {
+        long keptBytes = platform(0).tuning().closing().keptLetterBytes;
+        bodyBytes = (int) keptBytes / PARTS / 10;
+        race();
+
+        swapAllRounds(PARTS, _ -> 0);
+
+        assertThat(platform(0).counters().mostBytes(Holding.ROUNDS))
+                .isBetween(3 * keptBytes / 2, 2 * (keptBytes + bodyBytes));
     }
 
     @Test
@@ -147,6 +159,11 @@ class ExchangeTest {
 
         assertThatThrownBy(() -> world.machine("a-1").call(() -> swap(0, new Round(EPOCH, 0))))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+    }
+
+    private static World withSmallHeaps(World unbooted) {
+        unbooted.machines().forEach(machine -> machine.setHeapBytes(512 << 20));
+        return unbooted;
     }
 
     private Exchange join(int leader) {

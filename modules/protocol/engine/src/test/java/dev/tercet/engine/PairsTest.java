@@ -1,5 +1,10 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.api.Status;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Topologies;
@@ -13,6 +18,9 @@ import org.junit.jupiter.api.Test;
 class PairsTest {
     private static final int NODES = 4;
 
+    /** A leader then works for about half of its time. */
+    private static final int SLOWNESS = 30;
+
     private final Cluster cluster = new Cluster(5, Topologies.of(3, NODES, Cluster.FEW_SHARDS));
     private final World world = cluster.world;
 
@@ -20,33 +28,50 @@ class PairsTest {
     void twinsRaceHoweverBusyTheirTeamIsUntilTheProcessorsAreFull() {
         try (cluster) {
             cluster.startAll();
-            world.machines().forEach(machine -> machine.setSlowness(40));
-            cluster.growInEveryEpoch(100);
-            long racers = racers();
-            assertThat(racers).isGreaterThanOrEqualTo(NODES);
+            world.machines().forEach(machine -> machine.setSlowness(SLOWNESS));
+            growUntil(() -> racers().size() >= NODES);
+            List<String> first = racers();
 
-            world.machine("b-2").setSlowness(110);
-            cluster.growInEveryEpoch(80);
-            world.machine("b-2").setSlowness(40);
-            cluster.growInEveryEpoch(50);
+            world.machine("b-2").setSlowness(3 * SLOWNESS);
+            offerFor(8);
+            world.machine("b-2").setSlowness(SLOWNESS);
+            growUntil(() -> racers().containsAll(first));
             assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isZero();
-            assertThat(racers()).isEqualTo(racers);
 
-            world.machines().forEach(machine -> machine.setSlowness(15));
-            cluster.growInEveryEpoch(100);
-            assertThat(racers()).isGreaterThanOrEqualTo(NODES);
+            world.runFor(20_000);
+            assertThat(racers()).as("after a pause").containsAll(first);
+
             world.machines().forEach(machine -> machine.setProcessorLoad(0.95));
-            for (int round = 0; round < 30 && racers() > 0; round++) {
-                cluster.growInEveryEpoch(10);
-            }
-            assertThat(racers()).isZero();
+            growUntil(() -> racers().isEmpty());
+
+            world.machines().forEach(machine -> machine.setSlowness(1));
+            world.runFor(10_000);
+            cluster.grow(1);
             cluster.assertExact();
         }
     }
 
-    private long racers() {
+    /** It gives up long before a twin that had been sent to rest would be back. */
+    private void growUntil(BooleanSupplier condition) {
+        for (int second = 0; second < 25 && !condition.getAsBoolean(); second++) {
+            offerFor(1);
+        }
+        assertThat(condition.getAsBoolean()).as("with these racing: %s", racers()).isTrue();
+    }
+
+    /** A team that is so busy may have batches refused. */
+    private void offerFor(int seconds) {
+        try {
+            cluster.growInEveryEpoch(10 * seconds);
+        } catch (TercetException refused) {
+            assertThat(refused.code()).isIn(ErrorCode.FALLING_BEHIND, ErrorCode.OVERLOADED);
+        }
+    }
+
+    private List<String> racers() {
         return cluster.status().nodes().stream()
                 .filter(node -> node.roles().stream().anyMatch(role -> role.startsWith("races ")))
-                .count();
+                .map(Status.Node::name)
+                .toList();
     }
 }

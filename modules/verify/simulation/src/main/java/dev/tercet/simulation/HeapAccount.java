@@ -25,6 +25,7 @@ record HeapAccount(Cluster cluster, History history) {
         Tuning tuning = cluster.scenario.tuning();
         long epochBytes = SLACK_BYTES + BYTES_A_RECORD * recordsOfAnEpoch();
         long chunkBytes = tuning.feed().chunkBytes;
+        long keptBytes = tuning.closing().keptLetterBytes;
         for (Holding holding : Holding.values()) {
             long piece = cluster.most(counters -> counters.largestPiece(holding));
             long whole = cluster.most(counters -> counters.mostBytes(holding));
@@ -34,7 +35,8 @@ record HeapAccount(Cluster cluster, History history) {
                 case TRANSFER, REWIND -> 0;
             };
             long wholeLimit = switch (holding) {
-                case ROUNDS -> Math.max(2 * piece, tuning.closing().keptLetterBytes + piece);
+                // What a leader has sent, and beside it the first copies that wait for a second.
+                case ROUNDS -> Math.max(2 * piece, keptBytes) + keptBytes + piece;
                 case CREDITS -> tuning.closing().creditMemoryBytes + piece;
                 case TRANSFER -> piece;
                 case REWIND -> 2 * (chunkBytes + piece);

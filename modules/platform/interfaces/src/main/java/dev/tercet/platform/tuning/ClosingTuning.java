@@ -137,6 +137,9 @@ public final class ClosingTuning extends DerivedSection {
     /** Twins stay warm, which costs about a tenth more processor time, once the team is busy for less than this share. */
     public final double warmShare = 0.8;
 
+    /** A twin that has its machine to itself outlasts a pause of this length, since its cache may take as long to fill. */
+    public final long idleWarmMillis = shrink(600_000, 20_000);
+
     /** A team that is busy for more than this share of its time cannot keep up. */
     public final double overloadedShare = 0.93;
 
@@ -172,6 +175,12 @@ public final class ClosingTuning extends DerivedSection {
 
     /** But beyond the last two rounds it keeps at most this much, and as much of what it has received, for comparing. */
     public final long keptLetterBytes = shrink(4L << 20, 20_000L);
+
+    /** That is a second's worth at the highest rates, and less than a twin may trail. So a larger heap gives up to this. */
+    public final long mostKeptLetterBytes = shrink(16L << 20, 20_000L);
+
+    /** It gives one byte in this many. */
+    public final int keptLetterDivisor = 256;
 
     /** A replica that has woken is not blamed for losing races until it has kept pace once, or this time has passed. */
     public final long coldMillis = shrink(90_000, 5_000);
