@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * Works out from gossip who leads. Nodes may disagree for a moment, which costs time but cannot change a result.
  *
  * <p>A part's first ready replica at a site leads. At the duty's home the second leads beside it while a {@link Race} is
- * wanted, and for a moment after it has led alone, so that the first takes over warm. Either of two leaders <i>sits
+ * wanted, and for a moment after it has led alone or while it is far ahead, so that the first takes over warm. Either of two leaders <i>sits
  * out</i> when it has fallen behind the other, and copies its epochs.
  */
 final class Election {
@@ -66,7 +66,11 @@ final class Election {
                 && !standby.copies()
                 && !firsts.isEmpty()
                 && (race.isAllowed() ? shouldRun(applied, waitingMillis) : isSelf(firsts.get(part.index())));
-        return leads ? new Team(firsts.stream().map(this::leadersBeside).toList()) : Team.NOBODY;
+        return leads
+                ? new Team(
+                        firsts.stream().map(this::leadersBeside).toList(),
+                        firsts.stream().map(this::sparesBeside).toList())
+                : Team.NOBODY;
     }
 
     /** Whether this replica should be hot even if its twin is ready. */
@@ -102,11 +106,13 @@ final class Election {
             lingersUntilMillis = now + tuning.lingerMillis;
             return isFirst || leads;
         }
-        boolean lingers = leads && now < lingersUntilMillis && peers.fitness(state.self()) != Fitness.STOPPING;
+        long behindMillis = behindMillis(twin.get(), applied);
+        boolean lingers = leads
+                && (now < lingersUntilMillis || -behindMillis > tuning.caughtUpMillis)
+                && peers.fitness(state.self()) != Fitness.STOPPING;
         if (!isFirst && !lingers && !race.isWanted()) {
             return false;
         }
-        long behindMillis = behindMillis(twin.get(), applied);
         if (!leads) {
             boolean joins = !sittingOut.isWaiting() && behindMillis <= tuning.joiningMillis;
             if (joins) {
@@ -134,6 +140,14 @@ final class Election {
                 .sorted()
                 .toList();
         return racing.isEmpty() ? List.of(first.node()) : racing;
+    }
+
+    private List<String> sparesBeside(From<GraphReport> first) {
+        return readyAt(state.site(), first.report().part())
+                .filter(replica -> race.isAllowed() && !replica.report().lead().leads())
+                .map(From::node)
+                .filter(node -> !node.equals(first.node()))
+                .toList();
     }
 
     private boolean isSelf(From<GraphReport> replica) {

@@ -3,8 +3,10 @@ package dev.tercet.closing;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -29,13 +31,18 @@ final class Exchange implements AutoCloseable {
      */
     record Owner(Part part, String node, LongSupplier position, Consumer<String> dispute) {}
 
+    private final Scheduler scheduler;
+    private final ClosingTuning tuning;
     private final int index;
     private final Outbox outbox;
     private final Inbox inbox;
     private final Signal changed;
     private final Scope scope;
+    private double usualWaitMillis;
 
     Exchange(Platform platform, Network network, Scope parent, Owner owner, Team team) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().closing();
         this.index = owner.part.index();
         this.changed = new Signal(platform.scheduler());
         KeptLetters kept = new KeptLetters(platform);
@@ -61,11 +68,22 @@ final class Exchange implements AutoCloseable {
      */
     List<byte[]> swap(Round round, List<byte[]> bodies, BiPredicate<byte[], byte[]> haveSameEffect) {
         outbox.send(round, bodies);
-        changed.await(() -> scope.isClosed() || inbox.hasRound());
+        awaitRound();
         if (scope.isClosed()) {
             throw new Abandoned();
         }
         return inbox.take(round, bodies.get(index), haveSameEffect);
+    }
+
+    /** Its patience grows where rounds are long or parts uneven, since a spare would then only add to the load. */
+    private void awaitRound() {
+        long beganMillis = scheduler.monotonicMillis();
+        long patienceMillis = tuning.overdueMillis + (long) (tuning.overdueFactor * usualWaitMillis);
+        while (!changed.await(() -> scope.isClosed() || inbox.hasRound(), patienceMillis)) {
+            inbox.callSpares();
+        }
+        long waitedMillis = Math.min(scheduler.monotonicMillis() - beganMillis, patienceMillis);
+        usualWaitMillis += (waitedMillis - usualWaitMillis) / tuning.usualRounds;
     }
 
     boolean isOpen() {

@@ -18,6 +18,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.store.PartStore;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -133,6 +134,13 @@ final class GraphReplica implements HostedParts.Replica {
 
     Leader leader() {
         return leader;
+    }
+
+    void serve(Listen listen, Consumer<Listen.Letter> out) {
+        if (listen.calls()) {
+            race.hearCall();
+        }
+        leader.serve(listen, out);
     }
 
     boolean racesFreelyFor(Part asked) {

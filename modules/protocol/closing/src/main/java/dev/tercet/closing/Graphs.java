@@ -60,7 +60,7 @@ public final class Graphs {
                 .network()
                 .serveStream(
                         Listen.RPC,
-                        (listen, out) -> replicas.get(listen.sender()).leader().serve(listen, out));
+                        (listen, out) -> replicas.get(listen.sender()).serve(listen, out));
         membership
                 .network()
                 .serve(

@@ -18,10 +18,11 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Collects a leader's messages from the duty's other parts, over one stream from each of their leaders. The first copy
- * of a message is used, and the {@link Referee} gets the second.
+ * of a message is used, and the {@link Referee} gets the second. A part that is overdue has its spare <i>called</i>.
  */
 final class Inbox {
     /** One of the other parts. */
@@ -30,6 +31,7 @@ final class Inbox {
         final Queue<Referee.Copy> queue = new ArrayDeque<>();
         final Map<String, Scope> streams = new TreeMap<>();
         Round heard = Round.lastOf(owner.position().getAsLong());
+        long calledUntilMillis = Long.MIN_VALUE;
 
         Sender(int index) {
             this.index = index;
@@ -49,8 +51,17 @@ final class Inbox {
     /** The senders whose queues are empty. */
     private int lacking;
 
+    private Team team = Team.NOBODY;
+
     /** @param roundComplete is fired when {@link #hasRound} has become true */
-    Inbox(Platform platform, Network network, Scope scope, Exchange.Owner owner, int parts, KeptLetters kept, Signal roundComplete) {
+    Inbox(
+            Platform platform,
+            Network network,
+            Scope scope,
+            Exchange.Owner owner,
+            int parts,
+            KeptLetters kept,
+            Signal roundComplete) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().closing();
         this.network = network;
@@ -66,16 +77,20 @@ final class Inbox {
         this.lacking = senders.size();
     }
 
-    void listenTo(Team team) {
+    void listenTo(Team members) {
+        team = members;
         for (Sender sender : senders) {
-            List<String> leaders = team.of(sender.index);
+            List<String> nodes = isCalled(sender)
+                    ? Stream.concat(team.of(sender.index).stream(), team.spares().get(sender.index).stream())
+                            .toList()
+                    : team.of(sender.index);
             sender.streams.forEach((node, stream) -> {
-                if (!leaders.contains(node)) {
+                if (!nodes.contains(node)) {
                     stream.close();
                 }
             });
-            sender.streams.keySet().retainAll(leaders);
-            for (String node : leaders) {
+            sender.streams.keySet().retainAll(nodes);
+            for (String node : nodes) {
                 if (!sender.streams.containsKey(node)) {
                     Scope stream = scope.child();
                     sender.streams.put(node, stream);
@@ -83,6 +98,21 @@ final class Inbox {
                 }
             }
         }
+    }
+
+    /** Listens to the spares of the parts that it lacks, which asks them to join. If it lacks many, no one machine is the cause. */
+    void callSpares() {
+        if (lacking <= Math.max(tuning.leastCalledParts, senders.size() / tuning.partsPerCall)) {
+            long untilMillis = scheduler.monotonicMillis() + tuning.callMillis;
+            senders.stream()
+                    .filter(sender -> sender.queue.isEmpty())
+                    .forEach(sender -> sender.calledUntilMillis = untilMillis);
+            listenTo(team);
+        }
+    }
+
+    private boolean isCalled(Sender sender) {
+        return scheduler.monotonicMillis() < sender.calledUntilMillis;
     }
 
     /** Whether every other part has sent a message that was not taken yet. */
@@ -117,7 +147,10 @@ final class Inbox {
                     new Part(owner.part().duty(), sender.index),
                     owner.part().index(),
                     owner.node(),
-                    sender.heard.isBefore(completed) ? completed : sender.heard);
+                    sender.heard.isBefore(completed) ? completed : sender.heard,
+                    isCalled(sender)
+                            && sender.queue.isEmpty()
+                            && team.spares().get(sender.index).contains(node));
             try (Network.Inbound<Listen.Letter> stream = network.open(node, Listen.RPC, listen)) {
                 while (true) {
                     Listen.Letter letter = stream.next(silence.millis());

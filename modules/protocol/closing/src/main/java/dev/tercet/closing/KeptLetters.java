@@ -1,9 +1,9 @@
 package dev.tercet.closing;
 
-import dev.tercet.platform.tuning.ClosingTuning;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.ClosingTuning;
 
 /** The heap that one leader's messages take: those in its {@link Outbox} and those that its {@link Referee} keeps, together. */
 final class KeptLetters {

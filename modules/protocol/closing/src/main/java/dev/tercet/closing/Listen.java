@@ -1,6 +1,7 @@
 package dev.tercet.closing;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param receiver the index of the part that asks
  * @param node where that part's leader runs
+ * @param calls whether it asks a spare to join, since the part's leader is overdue
  */
-record Listen(Part sender, int receiver, String node, Round after) {
+record Listen(
+        Part sender,
+        int receiver,
+        String node,
+        Round after,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean calls) {
     static final Rpc<Listen, Letter> RPC = new Rpc<>("graph.listen", Listen.class, Letter.class);
 
     /** @param round null in a heartbeat, which shows that a stream with nothing to carry still works */

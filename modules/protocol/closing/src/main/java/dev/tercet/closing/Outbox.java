@@ -47,8 +47,8 @@ final class Outbox implements AutoCloseable {
     /** @param bodies by receiver */
     void send(Round round, List<byte[]> bodies) {
         long now = scheduler.monotonicMillis();
-        Sent sent =
-                new Sent(bodies, bodies.stream().mapToLong(KeptLetters::heapBytes).sum(), now);
+        Sent sent = new Sent(
+                bodies, bodies.stream().mapToLong(KeptLetters::heapBytes).sum(), now);
         rounds.put(round, sent);
         bytes += sent.bytes;
         while (rounds.size() > LEAST_KEPT_ROUNDS

@@ -25,7 +25,7 @@ import java.util.function.ToDoubleFunction;
  *
  * <ul>
  *   <li>while the machine has processors to spare, at a site large enough to have a straggler, or
- *   <li>while the other replica is much slower than its team mates, whose machines then have nothing better to do.
+ *   <li>while the other replica is overdue or much slower than its team mates, whose machines then have nothing better to do.
  * </ul>
  *
  * A replica that is <i>alone</i>, as the only one of a home duty on its machine, takes nobody's disk or cache. So it races
@@ -133,6 +133,8 @@ final class Race {
         }
         if (loadedTwin.filter(node -> peers.fitness(node) == Fitness.SLOW).isPresent()) {
             help();
+        } else if (loadedTwin.filter(node -> !peers.isAlive(node)).isPresent()) {
+            hearCall();
         }
     }
 
@@ -143,6 +145,13 @@ final class Race {
         } else if (leader.own() > tuning.holdingUpShare
                 && ++slowSpells >= (staysWarm ? tuning.joiningSpells : tuning.wakingSpells)) {
             help();
+        }
+    }
+
+    /** The part's leader has stalled, as a team mate that waits for it or the failure detector says. */
+    void hearCall() {
+        if (staysWarm) {
+            helpsUntilMillis = Math.max(helpsUntilMillis, scheduler.monotonicMillis() + tuning.callMillis);
         }
     }
 

@@ -38,8 +38,10 @@ public final class Slowness {
     private final Efforts efforts;
     private final Backoff verdict;
 
-    /** By hot replica. One that has just woken loses because its cache is cold, and is excused until it has kept pace. */
+    /** By hot replica. One that has woken or only followed loses because its cache is cold, and is excused until it has kept pace. */
     private final Map<Part, Long> coldUntilMillis = new HashMap<>();
+
+    private final Map<Part, Long> ledMillis = new HashMap<>();
 
     private final Map<Part, Integer> lostSpells = new HashMap<>();
     private final Map<Part, Long> trailedEpochs = new HashMap<>();
@@ -66,11 +68,14 @@ public final class Slowness {
                     .filter(graph -> graph.state().isHot())
                     .toList();
             List<Part> hot = graphs.stream().map(GraphReport::part).toList();
+            long now = platform.scheduler().monotonicMillis();
+            graphs.stream().filter(graph -> graph.lead().leads()).forEach(graph -> ledMillis.put(graph.part(), now));
+            ledMillis.values().removeIf(millis -> now - millis > tuning.coolingMillis);
             coldUntilMillis.keySet().retainAll(hot);
+            coldUntilMillis.keySet().retainAll(ledMillis.keySet());
             lostSpells.keySet().retainAll(hot);
             trailedEpochs.keySet().retainAll(hot);
-            hot.forEach(part ->
-                    coldUntilMillis.putIfAbsent(part, platform.scheduler().monotonicMillis() + tuning.coldMillis));
+            hot.forEach(part -> coldUntilMillis.putIfAbsent(part, now + tuning.coldMillis));
             List<Effort> all = efforts.look(hot);
             graphs.forEach(graph -> judge(graph, all));
         }

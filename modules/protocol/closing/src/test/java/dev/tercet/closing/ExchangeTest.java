@@ -33,7 +33,8 @@ class ExchangeTest {
     /** Only so many bytes of a message have any effect. */
     private static final int MEANT_BYTES = 3;
 
-    private final World world = withSmallHeaps(new World(1, Topologies.of(3, 4))).bootAll();
+    private final World world =
+            withSmallHeaps(new World(1, Topologies.of(3, 4))).bootAll();
     private final List<String> disputes = new ArrayList<>();
     private final List<Exchange> exchanges =
             IntStream.range(0, NODES.size()).mapToObj(this::join).toList();

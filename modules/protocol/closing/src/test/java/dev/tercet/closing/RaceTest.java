@@ -4,12 +4,14 @@ import static dev.tercet.closing.Rig.LEADERS;
 import static dev.tercet.closing.Rig.SPARE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Part;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Stage;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -80,20 +82,19 @@ class RaceTest {
     }
 
     @Test
-    void theRaceEndsWhenEveryMachineIsOverworked() {
-        rig.world.machines().forEach(machine -> machine.setSlowness(30));
+    void theRaceEndsWhenTheProcessorsAreFull() {
+        rig.world.machine(SPARE).setProcessorLoad(0.9);
 
-        rig.world.runFor(9_000);
+        rig.world.runFor(6_000);
 
         assertThat(spareComputes()).isFalse();
-        rig.world.machines().forEach(machine -> machine.setSlowness(1));
     }
 
     @Test
-    void aTeamWithLittleTimeToSpareKeepsItsTwinsWarmAndTheyJoinAtOnce() {
+    void withFewProcessorsToSpareTwinsOnlyStayWarmAndJoinAtOnce() {
         rig.stopRecords();
         rig.world.runFor(15_000);
-        rig.world.machines().forEach(machine -> machine.setSlowness(7));
+        rig.world.machine(SPARE).setProcessorLoad(0.7);
         rig.resumeRecords();
         rig.world.runFor(10_000);
         assertThat(spareComputes()).isFalse();
@@ -104,7 +105,44 @@ class RaceTest {
 
         assertThat(spareComputes()).isTrue();
         assertThat(rig.count(Counter.GRAPH_WAKINGS, List.of(SPARE))).isEqualTo(wakings);
+        rig.world.machine("a-1").setSlowness(1);
+    }
+
+    @Test
+    void norDoTheyRaceBesideOtherLeadersIfTheTeamHasLittleTimeToSpare() {
+        rig.stopRecords();
+        rig.world.runFor(15_000);
+        rig.world.machines().forEach(machine -> machine.setSlowness(7));
+        rig.resumeRecords();
+        rig.world.runFor(10_000);
+
+        // Slow machines now and then take so long that a twin helps for a few seconds. A race would leave no gap at
+        // all.
+        assertThat(IntStream.range(0, 60).anyMatch(_ -> !spareComputes())).isTrue();
         rig.world.machines().forEach(machine -> machine.setSlowness(1));
+    }
+
+    /** The failure detector alone would take a second and a half. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWarmTwinIsCalledWhenItsLeaderStallsOrDiesAndNobodyStartsAgain(boolean dies) {
+        rig.world.machine(SPARE).setProcessorLoad(0.9);
+        assertThat(rig.world.runUntil(() -> !rig.at(SPARE).peers().racesHere(new Part(0, 2)), 10_000))
+                .isTrue();
+        rig.world.runFor(2_000);
+        List<String> others = List.of("a-1", "a-3", "a-4");
+        long starts = rig.count(Counter.GRAPH_LEADER_STARTS, others);
+        long checked = rig.checked();
+
+        if (dies) {
+            rig.world.machine("a-2").kill();
+        } else {
+            rig.world.machine("a-2").pause();
+        }
+
+        assertThat(rig.world.runUntil(() -> rig.checked() > checked + 5, 1_200)).isTrue();
+        rig.world.runFor(3_000);
+        assertThat(rig.count(Counter.GRAPH_LEADER_STARTS, others)).isEqualTo(starts);
     }
 
     @Test

@@ -1,15 +1,15 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
-import dev.tercet.api.Status;
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Status;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,9 @@ class PairsTest {
         for (int second = 0; second < 25 && !condition.getAsBoolean(); second++) {
             offerFor(1);
         }
-        assertThat(condition.getAsBoolean()).as("with these racing: %s", racers()).isTrue();
+        assertThat(condition.getAsBoolean())
+                .as("with these racing: %s", racers())
+                .isTrue();
     }
 
     /** A team that is so busy may have batches refused. */

@@ -16,11 +16,13 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
 import java.io.ByteArrayOutputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -118,10 +120,27 @@ final class OtherTallies {
                 .reduce(0, Math::max);
     }
 
-    /** Passes on the twin's tails as it makes them, until one is late or the receiver wants no more. */
-    void follow(String twin, Entry last, long applied, long patienceMillis, Predicate<ReplicaCopy.Tail> receiver) {
+    /**
+     * Passes on the twin's tails as it makes them, until one is late or the receiver wants no more.
+     *
+     * @param ends also ends the wait for a tail, as soon as gossip makes it true
+     */
+    void follow(
+            String twin,
+            Entry last,
+            long applied,
+            long patienceMillis,
+            BooleanSupplier ends,
+            Predicate<ReplicaCopy.Tail> receiver) {
         var ask = new ReplicaCopy.AskToFollow(part, last.epoch(), last.digest(), applied);
-        stream(twin, ReplicaCopy.FOLLOW, ask, patienceMillis, ReplicaCopy.Tail::bytes, receiver);
+        try (Network.Inbound<ReplicaCopy.Tail> tails = network.open(twin, ReplicaCopy.FOLLOW, ask);
+                Scope watch = platform.scope().child()) {
+            watch.spawn("leave the twin", () -> {
+                state.changed().await(ends);
+                tails.close();
+            });
+            receive(twin, tails, patienceMillis, ReplicaCopy.Tail::bytes, receiver);
+        }
     }
 
     /** Every other live replica of every tally, nearest first. */
@@ -333,15 +352,24 @@ final class OtherTallies {
             ToLongFunction<R> bytes,
             Predicate<R> receiver) {
         try (Network.Inbound<R> inbound = network.open(node, rpc, request)) {
-            while (true) {
-                long beganMillis = scheduler.monotonicMillis();
-                Optional<R> message = attempt(node, () -> inbound.next(patienceMillis));
-                if (message.isEmpty() || !receiver.test(message.get())) {
-                    return message;
-                }
-                if (isFilling()) {
-                    throttle.pay(bytes.applyAsLong(message.get()), beganMillis);
-                }
+            return receive(node, inbound, patienceMillis, bytes, receiver);
+        }
+    }
+
+    private <R> Optional<R> receive(
+            String node,
+            Network.Inbound<R> inbound,
+            long patienceMillis,
+            ToLongFunction<R> bytes,
+            Predicate<R> receiver) {
+        while (true) {
+            long beganMillis = scheduler.monotonicMillis();
+            Optional<R> message = attempt(node, () -> inbound.next(patienceMillis));
+            if (message.isEmpty() || !receiver.test(message.get())) {
+                return message;
+            }
+            if (isFilling()) {
+                throttle.pay(bytes.applyAsLong(message.get()), beganMillis);
             }
         }
     }

@@ -64,7 +64,12 @@ final class Twin {
         others.twin()
                 .map(From::node)
                 .ifPresent(node -> others.follow(
-                        node, store.log().span().entryAt(store.applied()), store.applied(), patienceMillis, tail -> {
+                        node,
+                        store.log().span().entryAt(store.applied()),
+                        store.applied(),
+                        patienceMillis,
+                        () -> !isStranded && others.races(),
+                        tail -> {
                             boolean isTaken =
                                     isStranded ? isAloneAtWatermark() : awaitConfirmation(node, tail.through());
                             return isTaken && receiver.test(tail);

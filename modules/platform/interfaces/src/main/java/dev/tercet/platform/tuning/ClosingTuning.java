@@ -116,6 +116,24 @@ public final class ClosingTuning extends DerivedSection {
     /** Its twin then races it for at least this long. */
     public final long helpsTwinMillis = 6_000;
 
+    /** A part's message is overdue after this long, which outlasts most pauses of a collector or a host. */
+    public final long overdueMillis = 200;
+
+    /** So many times the usual wait for a round are added to that. */
+    public final int overdueFactor = 3;
+
+    /** The usual wait is that of about so many rounds. */
+    public final int usualRounds = 16;
+
+    /** A spare that has been called races for at least this long, by when gossip has told its team so. */
+    public final long callMillis = 2 * deadlines.nodeSilenceMillis;
+
+    /** Spares are called if at most one part in this many is overdue. */
+    public final int partsPerCall = 4;
+
+    /** Or else at most this many, which one machine may lead. */
+    public final int leastCalledParts = 2;
+
     /** At a smaller site a twin races only for a slow leader. Few machines rarely have a straggler, and all would pay. */
     public final int leastRacingNodes = shrink(4, 3);
 
@@ -184,6 +202,9 @@ public final class ClosingTuning extends DerivedSection {
 
     /** A replica that has woken is not blamed for losing races until it has kept pace once, or this time has passed. */
     public final long coldMillis = shrink(90_000, 5_000);
+
+    /** One that has not computed for this long counts as cold again. It outlasts the spells in which it sits out. */
+    public final long coolingMillis = 3 * maxSitOutMillis;
 
     /** A slow node takes its work back after this long. Rented machines crawl for about a minute. */
     public final long slowMillis = shrink(60_000, 20_000);
