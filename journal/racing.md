@@ -8,6 +8,8 @@ The price is twice the processor time and twice the cache.
 
 ## What is built
 
+This page has the first design. [Twins now go by their machines' processors](steady-twins.md), and are called when their leader is overdue.
+
 A part's second replica at its duty's home is in one of three states, and chooses by itself from gossip (`closing.Race`).
 
 | State | When | It hides |
@@ -85,8 +87,6 @@ Letters still grow with the square of the machines: at 1,000 each would get abou
 ## What stands in the way
 
 - Twins at a site of two or three nodes wake only for a slow leader, so its onset still costs a few seconds there.
-- No node knows how busy its processors are. Many nodes on one machine can each look idle enough to race, and then overload it for 5 s before they stop.
 - A pair whose two machines both crawl still holds its team up. Nothing moves a replica for that.
 - The thresholds were chosen from five runs. What warm twins cost at the peak was not measured, and neither was a race on real disks.
 - Until format 11 is finalized nobody races, and so a slow node keeps its graphs.
-- A dispute between twins' messages may leave all logs equal, since the wrong copy may have been used everywhere. It can then be ended, and only [the instructions](../docs/emergencies.md#tallies-disagree) say to restore.

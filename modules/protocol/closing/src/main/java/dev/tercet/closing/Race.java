@@ -174,7 +174,9 @@ final class Race {
         double load = mean(loaded, Spell::load);
         isAlone = homeReplicas() == 1;
         double own = isAlone ? 0 : mean(recent, Spell::usualOwn);
-        if (staysWarm && busy > tuning.overloadedShare && (load > tuning.fullLoad || own > tuning.overworkedShare)) {
+        boolean isOverloaded =
+                busy > tuning.overloadedShare && (load > tuning.fullLoad || own > tuning.overworkedShare);
+        if (staysWarm && isOverloaded && !isAlone) {
             saving.fail();
         }
         boolean couldRace = !loaded.isEmpty()

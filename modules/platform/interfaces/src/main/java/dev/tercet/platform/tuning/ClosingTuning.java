@@ -143,7 +143,7 @@ public final class ClosingTuning extends DerivedSection {
     /** Otherwise a twin races once its machine's processors are busy for less than this share, which the race may double. */
     public final double spareLoad = 0.45;
 
-    /** Beyond this share they are full. That ends a race, and a twin's warmth too if the team cannot keep up. */
+    /** Beyond this share they are full. That ends a race. Beside other leaders, it ends a twin's warmth in an overload too. */
     public final double fullLoad = 0.85;
 
     /** Where the race takes another leader's disk and cache, the median leader must also work for less than this share. */

@@ -1,0 +1,91 @@
+# Twins that stay, and twins that are called
+
+## The problem
+
+At [the real size](where-time-goes.md#with-fewer-rounds-deeper-reads-and-steadier-roles), a team needed twice its median part's own work for an epoch, while five sixths of the processors were idle. Only 2 to 8 of its 12 parts [raced](racing.md), and the fewest under load.
+A part's own work was 75 ms for 15,000 records and 100 ms for 44,000, so we looked for a fixed price of 60 ms, and for a leader that used only one thread.
+
+**Both guesses were wrong.** The figures of this section are measured, from that run's logs and counters.
+
+| Seconds into the run | The median part's own work in a plain epoch, ms, by its records | A line through those |
+|---|---|---|
+| 0 to 160 | 47 for 6,000; 84 for 14,000; 135 for 23,000 | 13 ms and 5.2 µs a record |
+| 160 to 320 | 44 for 7,000; 114 for 23,000; 188 for 44,000 | 17 ms and 4.0 µs |
+| 320 to 480 | 20 for 3,000; 68 for 24,000; 153 for 70,000 | 17 ms and 1.9 µs |
+| 480 to 640 | 21 for 7,000; 51 for 24,000; 125 for 71,000 | **11 ms and 1.6 µs** |
+
+- **There is no fixed 60 ms.** The small epochs came early, on cold caches, and the large ones late. A cache took eight minutes to fill.
+- **A team's time is its slowest part's own work and 21 ms,** at the median of 7,668 epochs. So rounds and messages cost little.
+- **Passes already ran on all four cores.** A pass of 15,000 records has four [strands](strands.md), and the pool's threads used up to 0.9 cores. Their time went into reading pages.
+- **The slowest parts were mostly cold, and not on slow hosts.** In Virginia's worst 40 s, leaders that read 27,000 to 32,000 pages a second took 190 to 280 ms. Those that read 3,000 to 17,000 took 50 to 130 ms. No host took much over a fifth of a core. In a later stretch at Madrid, the slowest were mostly unraced leaders on hosts that took a third of a core or more.
+- **Our own rules made them cold.** Nodes were called slow 214 times in eleven minutes, 82 of the 120 at least once. A twin that had just woken lost its race, was called slow after 90 s, went back to storing, and lost its cache. An overload sent twins away too. Each later came back cold.
+
+**The limit** is therefore a warm part's own work, which is about 40 ms at 2M/s and 100 ms at 6M/s, in epochs that last 250 to 500 ms.
+
+## Racing by the machine's processors
+
+The old rule took a leader's share of time for the machine's. But at a large site a twin has a machine, a disk and a cache to itself, so its race costs nobody anything until the processors are full.
+
+| | Before | Now |
+|---|---|---|
+| A race begins | The median leader works for under 35% of its time | The machine's processors are under 45% busy. The old condition holds too only if the machine has another replica of a home duty |
+| It ends | The team is saturated, and that leader works for over 45% | The processors are over 85% busy. The old condition likewise. A twin that is alone stays warm |
+| After a late T | It waited 30 s, for the compiler | The compiler shows in the processors, so that rule is gone |
+| A twin that is alone on its machine loses | Its node was called slow, and it went back to storing | It races on, unless its host is so crowded that the node gives up its lanes |
+| The load pauses | It went back to storing within 10 s | Such a twin stays for ten minutes |
+| A twin that had only followed loses | It was blamed if it had been hot for 90 s | It is excused as cold |
+
+`jvm.ProcessorLoad` reads the kernel's counts for the processors that the process may use. So many nodes on one machine see that they share it. A container's quota shows in the process's own share, and the greater of the two counts.
+We did not use the disk's share of busy time: a bookie's syncs keep a slow disk busy without any race.
+
+A leader's kept messages may now take up to 16 MB on a large heap. By arithmetic, 4 MB last about a second at 6M/s, and a twin may trail by 1.5 s.
+
+**The default number of parts stays.** With one part for each pair, every machine computes once the twins stay. Twice as many parts would halve a leader's work, but each race would then take another leader's cache, and messages would be four times as many.
+
+## Calling a warm twin
+
+Where processors are short, twins only follow. [On the yardstick](racing.md#the-yardstick) a death then cost 2.6 to 4.6 s for 15 s, and we did not know why. Simulated machines can now seem busy, which showed three causes.
+
+1. A leader that has stalled sends no reports, so its twin saw no slow spell, and waited for the failure detector.
+2. A node that may only have stalled keeps its parts for 1.5 s. That holds for a dead one too, on every node that has only heard of the death.
+3. The new leader then made its whole team start again. For that moment the home site no longer asked its shadow to stand by, so the shadow began to compute too, on cold caches.
+
+The team knows first and best who is missing, since it is waiting for that part's message. So after 200 ms and three times its usual wait, a leader now opens a stream to that part's warm twin, and the request itself makes the twin join. No gossip is needed in either direction.
+If over a quarter of the parts are missing, nobody is called. A team goes on without a new start when a warm twin takes a part over. A second tally stops waiting for the first one's entries as soon as the graph races.
+
+These are simulated: three sites of five whole engines with warm twins, 45,000 records/s, and T's greatest age in seconds. It is about 1.0 when calm.
+
+| Trouble | Before, two seeds | Now, three seeds at several stages of the change |
+|---|--:|--:|
+| A node is killed | 2.45, 2.45 | **1.05 to 1.25** |
+| A node stands still for 1.4 s | 2.6, 2.85 | 1.05 to 2.15 |
+| A node becomes seven times as slow | 1.35 to 1.75 | 1.25 to 2.15 |
+
+The worse stalls hit a node that was also a lane's gateway. Its readers leave it after 550 ms, and only then does the team begin to wait. Slow nodes gain nothing that these runs can show.
+
+## The length of an epoch
+
+Stamps were always [coarse](larger-epochs.md) from 16 parts on, and otherwise only once T was 2.5 s old. They now become coarse while the median leader of any site is busy for over 60% of its time. That follows many parts, crowded hosts and cold caches alike.
+The rule has no lower threshold for ending. If coarse stamps bring a team under 60%, they end after 10 s, and may begin again. A lower threshold would have kept them for ever after each cold start, at 250 ms more for every answer. Its gain was not measured.
+
+## Reasoned, and not built
+
+| Option | Why not |
+|---|---|
+| Work a backlog off in fewer, larger rounds | A warm epoch's fixed price is 11 ms of own work and 21 ms of rounds, which is a fifth of the team's time at 6M/s. Joining two epochs saves half of that. But each epoch needs its own credits and changes, and [tagging them lost before](../experiments/tagged-passes/README.md) |
+| Steps of one second | They save the same tenth, use up all of the 2 s by which a stamp may be wrong, and alone put the p99 over the goal |
+| Begin the next epoch while the credits' round is under way | It hides at most the 10 to 18% that a saturated leader spends in crediting and logging. A log that is ahead of its credits would need new rules for samples and for streams that reconnect |
+| Bundle letters by machine | A machine of a large site has one sender and one receiver, so [a bundle would hold one letter](racing.md#parts-and-messages) |
+
+## A dispute that cannot end
+
+If twins' messages differed, every replica had used the first, so all logs could match and be wrong. `end-dispute` compared them, and ended the dispute. The same held for credits that came twice, and for a sample that differed from the copied log.
+One rule now covers all three: a node that sees two results of one epoch records that beside T (`cluster.Spoilage`), and only a restore helps. `TwoResultsTest` holds it through a restart of all nodes.
+It also bars the way back when only the second, unused result was wrong, since nobody can tell. If the only node that saw the difference dies before its write, which takes a round trip or two, the finding is lost.
+
+## What stands in the way
+
+- None of this has run at the real size yet.
+- A cold twin still needs its cache filled, and sits out meanwhile.
+- Both twins rewrite the same shard at the same time, so a race does not hide that. One such part at Madrid took twice as long as its neighbours.
+- The end of a race for an overworked team beside other leaders has no test of its own. In the simulation, a saturated team's median leader works for about 40% of its time, which is too near the threshold.
