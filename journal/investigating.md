@@ -8,7 +8,7 @@
 |---|--:|---|
 | Days | 2 | T with the number's counts; then its dated contacts and its dated triangles, side by side |
 | Group | 3 | T; the edges among its members; their dates |
-| Near | 4, or 5 and more | T with the counts; the contacts; their contacts; the counts of the best, which leave out hubs |
+| Near | 3, or 4 and more | T with the counts; the contacts; their contacts; the counts of the best, which leave out hubs. For up to three numbers, the two in the middle run side by side |
 
 ## Choices
 
@@ -42,7 +42,9 @@ Five sites of one node shared four cores of a busy machine, behind the reference
 | 9,000 numbers onto a list | 1 | 0.59 | |
 
 **The goal of a second at the p99 is not shown,** and near one number misses it in the worst try even here. Nothing was timed on `settled` under 2M records/s with 40 analysts.
-The next step is to forward the question to the number's home site, where most of its rounds are short, which should leave about two long ones.
+
+We had meant to forward the question to the number's home site. But a number's contacts lie in most duties, so its rounds are long from any site, and forwarding adds one (reasoned).
+Instead the contacts are now *guessed*: they are read at the last known T, while the new T is being confirmed. The next round reads them again at T, beside the rows of the guessed ones. If a contact has come meanwhile, the search starts over in the old way.
 
 ## What went wrong
 
@@ -51,7 +53,3 @@ The next step is to forward the question to the number's home site, where most o
 - A case that was opened seconds before a scan found the same ring took it in, and showed nothing of that, since it had all the edges already. It now gets the ring's score and reason.
 - An open alert followed a lowered date only after 100 s, on a dense graph whose scans were 150 s behind. Only a scan learnt which dates were lowered. Scans that are over 30 s late now check all open alerts at the newest T. A single scan that takes a minute would still break the promise.
 - The Java client would send `if_members` as an array, and the server took only a text. Nothing had used the two together.
-
-## Headroom is not built
-
-`tercet plan` takes subscribers, rate and retention, and the metrics show the processors' use and the reserve. Nothing says yet what share of its capacity a running cluster uses, which resource limits it, or how long its disks and memory will last. The plan is not calibrated against measured runs either. Both should start from the costs of the next run at the real size.

@@ -194,13 +194,17 @@ public final class Answerer implements Answers {
     }
 
     private Near searchNear(List<Long> numbers, int limit, int maxContacts, Moment moment) {
-        Subscribers given = manySubscribers(numbers.stream().distinct().toList(), moment);
+        List<Long> distinct = numbers.stream().distinct().toList();
+        Supplier<long[]> guessed =
+                nearSearch.guess(distinct, maxContacts, state.progress().watermark());
+        Subscribers given = manySubscribers(distinct, moment);
         Moment same = new Moment(moment.local(), 0, given.watermark(), moment.timeoutMs());
         var question = new NearSearch.Question(
                 given.subscribers(),
                 limit,
                 maxContacts,
                 markOf(given).epoch(),
+                guessed,
                 others -> manySubscribers(others, same).subscribers());
         return new Near(given.watermark(), nearSearch.run(question));
     }

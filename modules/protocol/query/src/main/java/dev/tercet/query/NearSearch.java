@@ -2,6 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers.Neighbour;
 import dev.tercet.api.Answers.Subscriber;
+import dev.tercet.cluster.FanOut;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.HeapRoom;
@@ -12,13 +13,19 @@ import dev.tercet.platform.tuning.QueryTuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds who is within two steps of some numbers. It reads their contacts, then the contacts of those, and looks up the
  * best of the {@link Ties} until it has enough who are no hubs. It knows the cost of each read before it begins it.
+ *
+ * <p>Each step is a round trip to the farthest duty. So the contacts of a few numbers are {@link #guess guessed} while T is
+ * being confirmed, and then both steps are read side by side.
  */
 record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
     /** An entry takes this much while it is on its way, and half of it afterwards. */
@@ -30,8 +37,12 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
     /** The most numbers that are looked up, or whose contacts are read, in one call. */
     private static final int NUMBERS_AT_ONCE = 4_000;
 
+    /** More numbers seldom have few enough contacts for one lot. */
+    private static final int MOST_GUESSED = 3;
+
     /**
      * @param given distinct, with their counts
+     * @param guessed numbers that may be all of their contacts, ascending
      * @param lookUp gives the counts of other numbers at the epoch, in the order asked
      */
     record Question(
@@ -39,10 +50,33 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
             int limit,
             int maxContacts,
             long epoch,
+            Supplier<long[]> guessed,
             Function<List<Long>, List<Subscriber>> lookUp) {}
 
     /** Numbers whose contacts are read together, and how many those are at most. */
     private record Lot(List<Long> numbers, long entries) {}
+
+    /** Begins to read the numbers' contacts at an earlier epoch. The guess is empty if they are too many, or the read fails. */
+    Supplier<long[]> guess(List<Long> numbers, int maxContacts, long epoch) {
+        QueryTuning tuning = platform.tuning().query();
+        int most =
+                (int) Math.min(NUMBERS_AT_ONCE, Math.min(tuning.nearEntriesAtOnce, mostEntries()) / (maxContacts + 1L));
+        if (numbers.size() > MOST_GUESSED || most == 0) {
+            return () -> new long[0];
+        }
+        long[] given = numbers.stream().mapToLong(number -> number).sorted().toArray();
+        CompletableFuture<long[]> guessed = platform.scope()
+                .async(platform.scheduler().forSameCaller(() -> {
+                    try {
+                        Read read = budget.begin(tuning.graphTimeoutMillis);
+                        long[] between = between(given, contacts.rows(given, epoch, most + 1, read), read);
+                        return between.length > most ? new long[0] : between;
+                    } catch (TercetException noGuess) {
+                        return new long[0];
+                    }
+                }));
+        return () -> platform.scheduler().await(guessed);
+    }
 
     List<Neighbour> run(Question question) {
         QueryTuning tuning = platform.tuning().query();
@@ -52,17 +86,63 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
                 .mapToLong(Subscriber::subscriber)
                 .sorted()
                 .toArray();
-        long[][] direct = contacts.rows(given, question.epoch, tuning.nearRows, read);
-        List<Long> between = read.offload(() -> Stream.of(direct)
+        return byTheGuess(given, question, read).orElseGet(() -> stepByStep(given, question, read));
+    }
+
+    /** Empty unless the guess has every contact. */
+    private Optional<List<Neighbour>> byTheGuess(long[] given, Question question, Read read) {
+        long[] guessed = question.guessed.get();
+        if (guessed.length == 0) {
+            return Optional.empty();
+        }
+        long bytes = guessed.length * (question.maxContacts + 1L) * BYTES_PER_ENTRY;
+        return budget.heap().holding(HeapRoom.Level.ANSWER, bytes, read, () -> {
+            List<long[][]> steps = new FanOut(platform)
+                    .each(
+                            List.<Supplier<long[][]>>of(
+                                    () -> contacts.rows(
+                                            given,
+                                            question.epoch,
+                                            platform.tuning().query().nearRows,
+                                            read),
+                                    () -> contacts.rows(guessed, question.epoch, question.maxContacts + 1, read)),
+                            Supplier::get);
+            int[] places = Arrays.stream(between(given, steps.getFirst(), read))
+                    .mapToInt(contact -> Arrays.binarySearch(guessed, contact))
+                    .toArray();
+            if (Arrays.stream(places).anyMatch(place -> place < 0)) {
+                return Optional.empty();
+            }
+            List<long[]> shared = Arrays.stream(places)
+                    .mapToObj(place -> steps.getLast()[place])
+                    .filter(row -> row.length <= question.maxContacts)
+                    .toList();
+            return Optional.of(best(
+                    read.offload(() -> new Ties(given, List.of(steps.getFirst()), shared)), question, read));
+        });
+    }
+
+    private static long[] between(long[] given, long[][] direct, Read read) {
+        return read.offload(() -> Stream.of(direct)
                 .flatMapToLong(Arrays::stream)
                 .filter(contact -> Arrays.binarySearch(given, contact) < 0)
                 .sorted()
                 .distinct()
-                .boxed()
-                .toList());
+                .toArray());
+    }
+
+    private long mostEntries() {
+        QueryTuning tuning = platform.tuning().query();
+        return Math.min(tuning.nearEntries, platform.heapBytes() / tuning.heapBytesPerNearEntry);
+    }
+
+    private List<Neighbour> stepByStep(long[] given, Question question, Read read) {
+        QueryTuning tuning = platform.tuning().query();
+        long[][] direct = contacts.rows(given, question.epoch, tuning.nearRows, read);
+        List<Long> between = Arrays.stream(between(given, direct, read)).boxed().toList();
         List<Lot> lots = lotsOf(between, question, read);
         long entries = lots.stream().mapToLong(Lot::entries).sum();
-        long most = Math.min(tuning.nearEntries, platform.heapBytes() / tuning.heapBytesPerNearEntry);
+        long most = mostEntries();
         requireAtMost(entries, most, "have contacts with");
         long bytes = (entries + Math.min(entries, tuning.nearEntriesAtOnce)) * BYTES_PER_ENTRY / 2;
         return budget.heap().holding(HeapRoom.Level.ANSWER, bytes, read, () -> {
