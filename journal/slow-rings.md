@@ -18,7 +18,7 @@ A ring shows in its triangles, and the graph finds each triangle once, when its 
 ## How it works
 
 - A pass leaves a slow clue where a new link closes triangles of young links that span days. Its strength is the young common contacts, less three times the old ones, less a quarter of the contacts that were not looked at. An epoch with a backfill leaves none.
-- Every 30 s, the scanning node searches from the strongest clues, at the newest T. This takes at most a sixth of its time.
+- Every 30 s, the scanning node searches from the strongest clues, at the newest T. This takes at most a sixth of its time. After a scan with ten rings or more, the next follows at once, and they may take half.
 - A find needs 20 young links on three days or more, of which at most two thirds fall on one day. One link must be known to have come live.
 - The alert takes in the ring's growth for 15 days.
 

@@ -41,24 +41,31 @@ final class SlowScans {
     void follow(long stamp) {
         long beganMillis = platform.scheduler().monotonicMillis();
         if (beganMillis >= dueMillis && stamp > scannedThrough) {
-            scan(stamp);
+            int found = scan(stamp);
             long tookMillis = platform.scheduler().monotonicMillis() - beganMillis;
-            dueMillis = beganMillis + Math.max(tuning.slowStepMillis, tuning.slowScansOneIn * tookMillis);
+            dueMillis = beganMillis
+                    + (found >= tuning.manySlowRings
+                            ? 2 * tookMillis
+                            : Math.max(tuning.slowStepMillis, tuning.slowScansOneIn * tookMillis));
         }
     }
 
-    private void scan(long stamp) {
+    /** Returns how many rings it has found. */
+    private int scan(long stamp) {
         try {
-            rings.scan(scannedThrough, stamp, store.index().lists()).stream()
+            List<Ring> found = rings.scan(scannedThrough, stamp, store.index().lists());
+            found.stream()
                     .gather(Gatherers.windowFixed(tuning.ringsPerChange))
                     .forEach(some -> lifecycle.raise(some, stamp, SlowRings.QUIET_MILLIS));
             scannedThrough = stamp;
             if (rings.wasCutShort()) {
                 platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
             }
+            return found.size();
         } catch (TercetException e) {
             LOG.debug("A scan for slow rings failed: {}", e.getMessage());
             platform.counters().increment(Counter.ALERT_SCAN_RETRIES);
+            return 0;
         }
     }
 

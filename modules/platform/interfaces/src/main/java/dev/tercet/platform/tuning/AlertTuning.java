@@ -13,6 +13,9 @@ public final class AlertTuning extends DerivedSection {
     /** A scan for slow rings may cost as much as any other, and they take at most one part in this many of the time. */
     public final int slowScansOneIn = 6;
 
+    /** After a scan with this many, more rings are probably waiting. So the scans take up to half of the time, with no step. */
+    public final int manySlowRings = 10;
+
     public final long slowStepMillis = slowScansOneIn * stepMillis;
 
     /** Scans stay this far behind T, so that they seldom wait for a replica that is a little behind. */
