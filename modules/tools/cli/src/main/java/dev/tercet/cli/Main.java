@@ -1,20 +1,21 @@
 package dev.tercet.cli;
 
+import java.util.Map;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.UsageMessageSpec;
 
 /** The {@code tercet} command. */
 @Command(
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
-            NodeCommand.class,
-            FoundCommand.class,
             IngestCommand.class,
-            BatchCommand.class,
             KafkaCommand.class,
+            BatchCommand.class,
             CountCommand.class,
             SubscriberCommand.class,
             ContactsCommand.class,
@@ -24,34 +25,48 @@ import picocli.CommandLine.HelpCommand;
             NearCommand.class,
             SurgesCommand.class,
             RingsCommand.class,
+            WatchCommand.class,
             AlertsCommand.class,
             ListCommand.class,
             WebhookCommand.class,
-            WatchCommand.class,
             ExportCommand.class,
             ChangesCommand.class,
-            BackupCommand.class,
-            RestoreCommand.class,
             EraseCommand.class,
             ErasuresCommand.class,
             RetentionCommand.class,
             StatusCommand.class,
-            SiteCommand.class,
+            PlanCommand.class,
+            CertsCommand.class,
+            TokenCommand.class,
+            NodeCommand.class,
+            FoundCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ReplanCommand.class,
+            SiteCommand.class,
             UpgradeCommand.class,
             EndDisputeCommand.class,
             AcceptLossCommand.class,
-            PlanCommand.class,
             PreloadCommand.class,
             LoadCommand.class,
             VerifyCommand.class,
             BenchmarkCommand.class,
-            CertsCommand.class,
-            TokenCommand.class,
             CompletionCommand.class,
             HelpCommand.class
         })
 public final class Main extends Root {
+    private static final int NAME_WIDTH = 15;
+
+    /** By the first command of each group. */
+    private static final Map<Class<?>, String> HEADINGS = Map.of(
+            DemoCommand.class, "Start and send",
+            CountCommand.class, "Ask",
+            AlertsCommand.class, "Work on alerts",
+            ExportCommand.class, "Take data out, and forget it",
+            StatusCommand.class, "Run a cluster",
+            PreloadCommand.class, "Benchmarks",
+            CompletionCommand.class, "Other");
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -66,7 +81,27 @@ public final class Main extends Root {
     }
 
     public static CommandLine commandLine() {
-        return configured(new CommandLine(new Main()));
+        CommandLine line = configured(new CommandLine(new Main()));
+        line.getCommandSpec().usageMessage().commandListHeading("");
+        line.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, Main::commandsByTask);
+        return line;
+    }
+
+    private static String commandsByTask(Help help) {
+        StringBuilder text = new StringBuilder();
+        help.subcommands().forEach((name, command) -> {
+            String heading = HEADINGS.get(command.commandSpec().userObject().getClass());
+            text.append(heading == null ? "" : "\n" + heading + ":\n");
+            Help.TextTable row = Help.TextTable.forColumns(
+                    help.colorScheme(),
+                    new Help.Column(NAME_WIDTH, 2, Help.Column.Overflow.SPAN),
+                    new Help.Column(
+                            help.commandSpec().usageMessage().width() - NAME_WIDTH, 0, Help.Column.Overflow.WRAP));
+            UsageMessageSpec usage = command.commandSpec().usageMessage();
+            row.addRowValues(name, usage.header().length > 0 ? usage.header()[0] : usage.description()[0]);
+            text.append(row);
+        });
+        return text.toString();
     }
 
     private static CommandLine configured(CommandLine line) {
