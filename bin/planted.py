@@ -30,6 +30,7 @@ INNOCENTS = [
 PATIENCE_S = 70
 # A busy node looks for slow rings only every 100 s or so, and the last scan may need a second look.
 SLOW_PATIENCE_S = 180
+SCORE_S = 30
 EXPORT_PAGES = 40
 
 
@@ -37,32 +38,19 @@ EXPORT_PAGES = 40
 class Ring:
     members: frozenset[int]
     speed: str
+    is_fresh: bool
+
+    def kinds(self) -> tuple[str, ...]:
+        return self.speed, "fresh" if self.is_fresh else "existing", f"{len(self.members)}-member"
 
 
-class Plantation:
-    def __init__(self, cluster: Path, seconds: int, rings_per_s: float, days: int, seed: int = 1) -> None:
-        self.replayed_s = days * DAY
-        self.spans = SPANS if days == 1 else SLOW_SPANS
+class Api:
+    def __init__(self, cluster: Path) -> None:
         self.access = json.loads((cluster / "cluster.json").read_text())
-        self.seconds = seconds
-        self.random = random.Random(seed)
-        self.rings: list[Ring] = []
-        # By the second of the run at which they are sent, and the second of the replayed day, if they belong to that.
-        self.calls: dict[tuple[float, int | None], list[tuple[int, int]]] = defaultdict(list)
-        self.contacts = self.some_subscribers()
-        self.strangers = sorted(self.contacts)
-        self.random.shuffle(self.strangers)
-        self.hosts = cycle([number for number in self.strangers if len(self.contacts[number]) >= 30])
-        self.taken: set[int] = set()
-        for index in range(round(rings_per_s * seconds)):
-            self.ring(list(self.spans)[index % 3], is_fresh=index % 2 == 1)
-            for sizes, densities, spans in 3 * INNOCENTS:
-                span = spans[0] * (spans[1] / spans[0]) ** self.random.random() * max(1, days / 2)
-                self.innocent(self.random.randint(*sizes), self.random.uniform(*densities), span)
 
-    def call(self, path: str, body: object = None) -> Any:
+    def call(self, path: str, body: object = None, patience_s: int = PATIENCE_S) -> Any:
         headers = {"Authorization": f"Bearer {self.access['token']}", "Content-Type": "application/json"}
-        deadline = time.time() + PATIENCE_S
+        deadline = time.time() + patience_s
         while True:
             url = random.choice(self.access["nodes"])["url"] + path
             try:
@@ -70,7 +58,7 @@ class Plantation:
                 with urllib.request.urlopen(request, timeout=PATIENCE_S) as reply:
                     return json.load(reply)
             except urllib.error.HTTPError as refusal:
-                if refusal.code < 429 or time.time() > deadline:
+                if refusal.code < 429 or time.time() >= deadline:
                     raise
                 time.sleep(0.5)
 
@@ -81,6 +69,28 @@ class Plantation:
                 for number, contact in page["rows"]:
                     contacts[number].append(contact)
         return {number: row for number, row in contacts.items() if len(row) < 500}
+
+
+class Plantation:
+    def __init__(self, api: Api, seconds: int, rings_per_s: float, days: int, seed: int) -> None:
+        self.call = api.call
+        self.replayed_s = days * DAY
+        self.spans = SPANS if days == 1 else SLOW_SPANS
+        self.seconds = seconds
+        self.random = random.Random(seed)
+        self.rings: list[Ring] = []
+        # By the second of the run at which they are sent, and the second of the replayed day, if they belong to that.
+        self.calls: dict[tuple[float, int | None], list[tuple[int, int]]] = defaultdict(list)
+        self.contacts = api.some_subscribers()
+        self.strangers = sorted(self.contacts)
+        self.random.shuffle(self.strangers)
+        self.hosts = cycle([number for number in self.strangers if len(self.contacts[number]) >= 30])
+        self.taken: set[int] = set()
+        for index in range(round(rings_per_s * seconds)):
+            self.ring(list(self.spans)[index % 3], is_fresh=index % 2 == 1)
+            for sizes, densities, spans in 3 * INNOCENTS:
+                span = spans[0] * (spans[1] / spans[0]) ** self.random.random() * max(1, days / 2)
+                self.innocent(self.random.randint(*sizes), self.random.uniform(*densities), span)
 
     def unacquainted(self, size: int, is_fresh: bool) -> list[int]:
         """Three groups in four are of one region, as far as the first two digits tell."""
@@ -95,7 +105,7 @@ class Plantation:
 
     def ring(self, speed: str, is_fresh: bool) -> None:
         members = self.unacquainted(self.random.choice([5, 6] if speed == "minute" else [8, 8, 12, 20]), is_fresh)
-        self.rings.append(Ring(frozenset(members), speed))
+        self.rings.append(Ring(frozenset(members), speed, is_fresh))
         if speed == "minute":
             span = min(MINUTE, self.seconds)
             start = self.random.uniform(0, self.seconds - span)
@@ -132,13 +142,24 @@ class Plantation:
 
     def score(self) -> dict[str, str]:
         """An alert is true if half of all the numbers in it or in a ring are in both. A second one about a ring is false."""
-        time.sleep(PATIENCE_S if self.spans is SPANS else SLOW_PATIENCE_S)
+        deadline = time.time() + (PATIENCE_S if self.spans is SPANS else SLOW_PATIENCE_S)
+        progress = []
+        while True:
+            time.sleep(SCORE_S)
+            alerts = self.alerts()
+            found = [ring for ring in self.rings if any(2 * len(ring.members & one) >= len(ring.members | one) for one in alerts)]
+            progress.append(len(found))
+            if time.time() >= deadline or len(found) == len(self.rings):
+                break
+        row = {}
+        for kind in [*self.spans, "fresh", "existing", *sorted({f"{len(ring.members)}-member" for ring in self.rings})]:
+            row[f"{kind} rings"] = f"{sum(kind in ring.kinds() for ring in found)}/{sum(kind in ring.kinds() for ring in self.rings)}"
+        return row | {f"found, every {SCORE_S} s": " ".join(map(str, progress)), "true alerts": f"{len(found)}/{len(alerts)}"}
+
+    def alerts(self) -> list[frozenset[int]]:
         feed = self.call("/v1/alert-feed?limit=1000")
-        alerts = []
+        latest: dict[int, frozenset[int]] = {}
         while feed["alerts"]:
-            alerts += [frozenset(alert["members"]) for alert in feed["alerts"]]
+            latest |= {alert["id"]: frozenset(alert["members"]) for alert in feed["alerts"]}
             feed = self.call(f"/v1/alert-feed?limit=1000&after={feed['after']}")
-        found = [ring.speed for ring in self.rings if any(2 * len(ring.members & one) >= len(ring.members | one) for one in alerts)]
-        planted = [ring.speed for ring in self.rings]
-        row = {f"{speed} rings": f"{found.count(speed)}/{planted.count(speed)}" for speed in self.spans}
-        return row | {"true alerts": f"{len(found)}/{len(alerts)}"}
+        return list(latest.values())
