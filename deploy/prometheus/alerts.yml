@@ -98,11 +98,18 @@ groups:
           summary: "Replicas have been moving for a day; `tercet status` shows what they wait for."
 
       - alert: TercetLittleReserve
-        expr: min(avg_over_time(tercet_reserve_ratio[10m])) < 0.5
+        expr: avg_over_time(max(tercet_capacity_used_ratio)[10m:]) > 0.5
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "The busiest leader is idle only {{ $value | humanizePercentage }} of the time, so catching up after a fault would be slow. Add machines."
+          summary: "{{ $value | humanizePercentage }} of the capacity is in use, so catching up after a fault would be slow. `tercet status` says what limits it."
+
+      - alert: TercetRunningOut
+        expr: min by (name) (tercet_disk_lasts_seconds) < 14 * 86400 or min by (name) (tercet_memory_lasts_seconds) < 14 * 86400
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "At its recent pace, {{ $labels.name }} runs out of disk or memory in {{ $value | humanizeDuration }}. Add machines, or shorten the retention."
 
       - alert: TercetDiskNearlyFull
         expr: tercet_disk_free_bytes < 20e9 or predict_linear(tercet_disk_free_bytes[6h], 2 * 86400) < 0

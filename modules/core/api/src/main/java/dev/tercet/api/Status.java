@@ -32,7 +32,13 @@ public record Status(
         List<Site> sites,
         List<Node> nodes,
         List<Buffer> buffers,
-        List<Link> links) {
+        List<Link> links,
+        Headroom headroom) {
+    public Status {
+        // An older release does not report it.
+        headroom = Objects.requireNonNullElse(headroom, Headroom.UNKNOWN);
+    }
+
     /** The shortage of an overload is these words and a site's name. Unlike the others, it is no fault of the cluster. */
     public static final String OVERLOAD = "more than can be counted is being sent to ";
 

@@ -10,6 +10,7 @@ import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Stage;
 import dev.tercet.store.PartStore;
 import dev.tercet.store.Stores;
@@ -18,11 +19,13 @@ import java.util.List;
 
 /** Runs a {@link GraphReplica} for each part that this node holds, and deals out the lanes that pass through it. */
 public final class Graphs {
+    private final Scheduler scheduler;
     private final Membership membership;
     private final ClueBox clues;
     private final HostedParts<GraphReplica> replicas;
 
     public Graphs(Platform platform, Membership membership, Feeds feeds, Stores stores) {
+        this.scheduler = platform.scheduler();
         this.membership = membership;
         this.clues = new ClueBox(platform.scheduler(), membership.state());
         Surroundings node = new Surroundings(
@@ -96,6 +99,7 @@ public final class Graphs {
                         .min(Comparator.comparingInt(percents -> percents.get(Stage.IDLE.ordinal())))
                         .orElse(List.of()),
                 stores.stream().mapToLong(PartStore::deltaBytes).sum(),
-                stores.stream().mapToLong(PartStore::cacheBytes).sum());
+                stores.stream().mapToLong(PartStore::cacheBytes).sum(),
+                (int) Math.round(100 * scheduler.processorLoad()));
     }
 }

@@ -35,7 +35,7 @@ class GossipBytesTest {
                 List.of(1),
                 new Report.SiteSummary(List.of("a-2"), List.of(0, 40)),
                 "1.2",
-                new Usage(List.of(1, 2), 3, 4),
+                new Usage(List.of(1, 2), 3, 4, 9),
                 5,
                 Fitness.SLOW,
                 new Pulse(7, true, false));
@@ -45,9 +45,9 @@ class GossipBytesTest {
         assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(packed)), """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b0268617263686976656404686469737075746564f5
                 687363686564756c659f00008100ffff819f63612d310102065837010203020802020708090a030c0b01020303020106040708
-                090a02000a6772617068732f322d3302020764616d6167656409013400000058599f63612d310102819f000102030405
+                090a02000a6772617068732f322d3302020764616d61676564090134000000585a9f63612d310102819f000102030405
                 63622d31f58163612d32f4ff819f01008163622d32f4ff808080030424685354455050494e478206070881019f8163612d3282001828
-                ff63312e329f8201020304ff05019f07f5f4ffffffff
+                ff63312e329f820102030409ff05019f07f5f4ffffffff
                 """);
         String ofFormat10 = """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b0268617263686976656404686469737075746564f5
@@ -66,7 +66,10 @@ class GossipBytesTest {
         for (String hex : List.of(ofFormat9, ofFormat10)) {
             Gossip.News old = Wire.decode(HexFormat.of().parseHex(hex.replace("\n", "")), Gossip.News.class);
             Report read = old.reports().getFirst().unpack();
-            assertThat(read).usingRecursiveComparison().ignoringFields("pulse").isEqualTo(report);
+            assertThat(read)
+                    .usingRecursiveComparison()
+                    .ignoringFields("pulse", "usage.processorPercent")
+                    .isEqualTo(report);
             assertThat(read.pulse()).isEqualTo(Pulse.UNKNOWN);
         }
     }

@@ -71,7 +71,8 @@ final class ControlPlane implements Operations {
         disputes = new Disputes(platform, membership);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
-        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages);
+        HeadroomMeter meter = new HeadroomMeter(platform.tuning().engine());
+        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages, meter);
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         previews = new Previews(state, changes, lanes, reports);
         tokens = new TokenRegistry(
@@ -86,7 +87,7 @@ final class ControlPlane implements Operations {
         seenVersion = ANY_VERSION;
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals, departures)::run);
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
-        platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page)::run);
+        platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page, meter)::run);
         platform.scope().spawn("token watch", revocations::follow);
         platform.scope().spawn("draft keys", draftKeys::run);
     }

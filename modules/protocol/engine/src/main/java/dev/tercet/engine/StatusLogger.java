@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes a line to the log when a problem that status shows begins, and another when it ends. */
+/** Writes a line to the log when a problem that status shows begins, and another when it ends. Its rounds also feed the headroom. */
 final class StatusLogger {
     private static final Logger LOG = LoggerFactory.getLogger(StatusLogger.class);
 
@@ -21,10 +21,12 @@ final class StatusLogger {
     private final ClusterState state;
     private final Peers peers;
     private final StatusPage page;
+    private final HeadroomMeter meter;
     private Set<String> logged = new TreeSet<>();
     private long worstLagMillis;
 
-    StatusLogger(Platform platform, ClusterState state, Peers peers, StatusPage page) {
+    StatusLogger(Platform platform, ClusterState state, Peers peers, StatusPage page, HeadroomMeter meter) {
+        this.meter = meter;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().engine();
         this.state = state;
@@ -38,6 +40,7 @@ final class StatusLogger {
                 .await(() -> state.progress().watermark() > state.record().firstEpoch());
         while (true) {
             scheduler.sleep(tuning.statusLogMillis);
+            meter.observe(scheduler.monotonicMillis(), peers.liveReports());
             if (peers.isSettled() && (!logged.isEmpty() || worstLagMillis > 0 || !page.isCalm())) {
                 Status status = page.status();
                 logChanges(problems(status));

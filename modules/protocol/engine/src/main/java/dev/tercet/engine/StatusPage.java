@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Headroom;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
@@ -41,6 +42,7 @@ final class StatusPage {
     private final MoveReport moves;
     private final Leaps leaps;
     private final Supplier<List<String>> ingestShortages;
+    private final HeadroomMeter meter;
 
     /** Status shows every part of the membership, so it is given the whole. */
     StatusPage(
@@ -50,7 +52,9 @@ final class StatusPage {
             Redundancy redundancy,
             MoveReport moves,
             Leaps leaps,
-            Supplier<List<String>> ingestShortages) {
+            Supplier<List<String>> ingestShortages,
+            HeadroomMeter meter) {
+        this.meter = meter;
         this.lateMillis = lateMillis;
         this.configured = configured;
         this.atJoining = membership.state().record().topology();
@@ -70,6 +74,7 @@ final class StatusPage {
         long now = clock.nowMillis();
         Status.State freshness = freshness();
         List<String> repairs = redundancy.repairs();
+        List<String> shortages = shortages();
         List<Status.Site> sites = new ArrayList<>();
         List<Status.Node> nodes = new ArrayList<>();
         List<Status.Buffer> buffers = new ArrayList<>();
@@ -90,12 +95,20 @@ final class StatusPage {
                 freshness == Status.State.FRESH ? List.of() : causes(),
                 repairs.isEmpty(),
                 repairs,
-                shortages(),
+                shortages,
                 moves.list(record),
                 sites,
                 nodes,
                 buffers,
-                siteLinks);
+                siteLinks,
+                headroom(freshness, shortages));
+    }
+
+    private Headroom headroom(Status.State freshness, List<String> shortages) {
+        boolean isOverloaded = shortages.stream().anyMatch(shortage -> shortage.startsWith(Status.OVERLOAD));
+        return isOverloaded || (shortages.isEmpty() && freshness != Status.State.FROZEN)
+                ? meter.estimate(state.record().topology(), isOverloaded)
+                : meter.withoutCapacity();
     }
 
     /** Whether status would show no absence, shortage or delay. That is far cheaper to tell than a whole status. */

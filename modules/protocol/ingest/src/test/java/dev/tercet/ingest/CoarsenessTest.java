@@ -124,7 +124,7 @@ class CoarsenessTest {
         List<Integer> percents = Stream.of(Stage.values())
                 .map(stage -> stage == Stage.IDLE ? 100 - percent : stage == Stage.COMPUTING ? percent : 0)
                 .toList();
-        cluster.nodes.get(node).membership().reporter().usage(() -> new Usage(percents, 0, 0));
+        cluster.nodes.get(node).membership().reporter().usage(() -> new Usage(percents, 0, 0, 0));
         cluster.world.runFor(2_000);
     }
 

@@ -1,15 +1,20 @@
-// Whether all is well, and how much reserve there is, in plain words.
+// Whether all is well, and how much more the cluster can take, in plain words.
 /* global d3 */
 
 import {byId, element, update} from './dom.js';
 import {age, bytes, percent, plural} from './words.js';
 
-/** With no more reserve than this, a cluster is slow to catch up after a fault. */
-const LOW_RESERVE_PERCENT = 50;
+/** With more of its capacity in use, a cluster is slow to catch up after a fault. */
+const HIGH_USE_PERCENT = 50;
+/** New machines take about this long to get. */
+const SOON_S = 14 * 86_400;
+
+const LIMITS = {processors: at => `Processors of ${at}`, counting: at => `Counting on ${at}`, link: at => `The link from ${at}`};
+const roughly = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 2}).format;
 
 const WORDS = {
   T: 'The moment up to which every call is counted. All answers are exact at T.',
-  Reserve: `How much of its time the busiest counting node is idle. Keep it above ${LOW_RESERVE_PERCENT}%, so that the cluster can catch up after a fault.`,
+  Capacity: `An estimate of the records a second that the cluster could take. Use under ${HIGH_USE_PERCENT}% of it, so that the cluster can catch up after a fault.`,
   Lane: 'A queue that saves a site’s incoming records, and holds them until they are counted.',
   Voter: 'A node that helps the sites agree on T. Most voters must be in reach.',
   Part: 'A share of the links, and of the subscribers’ counts. Each has a copy at another site.',
@@ -21,14 +26,16 @@ const findings = element('div');
 byId('health').append(findings, glossary);
 
 export function showHealth(status) {
-  const reserve = d3.min(status.nodes, node => node.usage.leader_time.idle);
-  const [health, headline, detail] = judge(status, reserve);
+  const {capacity, disk, memory} = status.headroom;
+  const [health, headline, detail] = judge(status);
   const fullest = d3.max(status.buffers, buffer => buffer.bytes / buffer.limit_bytes) ?? 0;
   const facts = {
-    // Nodes are idle while counting has stopped, which says nothing about what they could take.
-    'Reserve': reserve === undefined || status.state === 'frozen' ? '–' : status.shortages.length ? 'None' : `${reserve}% of the time`,
+    'Capacity in use': capacity ? `${capacity.used_percent}% of ${capacity.at_least ? 'at least' : 'about'} ${roughly(capacity.records_per_s)}/s` : '–',
+    'Limited by': capacity ? LIMITS[capacity.limited_by](capacity.at) : '–',
     'Fullest queue': percent(fullest),
     'Least disk free': bytes(d3.min(status.nodes.filter(node => node.up), node => node.disk_free_bytes) ?? 0),
+    'Disk lasts': lasts(disk),
+    'Memory lasts': lasts(memory),
   };
   update(findings, [
     element('p', {className: `headline dot ${health}`}, headline),
@@ -37,10 +44,12 @@ export function showHealth(status) {
   ]);
 }
 
+const lasts = supply => supply ? `${age(1000 * supply.seconds_left)} on ${supply.node}` : 'No trend seen';
+
 export const showUnknownHealth = () => update(findings, [element('p', {className: 'headline dot down'}, 'The cluster’s health is not known')]);
 
 /** The worst that holds, as its colour, a headline and a sentence. */
-function judge({state, now, watermark, shortages, redundant, nodes, sites, links}, reserve) {
+function judge({state, now, watermark, shortages, redundant, nodes, sites, links, headroom}) {
   const retired = sites.filter(site => site.retired).map(site => site.name);
   const isRetired = name => retired.includes(name);
   const down = nodes.filter(node => !node.up && !isRetired(node.site));
@@ -56,6 +65,8 @@ function judge({state, now, watermark, shortages, redundant, nodes, sites, links
   if (retired.length) return ['degraded', `Counting goes on without ${plural(retired.length, 'retired site')}`,
     `Answers are exact and current, but no records are taken at ${retired.join(', ')}. Send those to another site.${redundant ? '' : ' Spare copies are still missing.'}`];
   if (!redundant) return ['degraded', 'Spare copies are being made', 'Answers are exact and current. Until the copies are done, a failure could stop them.'];
-  if (reserve <= LOW_RESERVE_PERCENT) return ['degraded', 'There is little reserve', 'Answers are current, but a rise in traffic or a lost node would make them late.'];
+  const ending = ['disk', 'memory'].find(name => headroom[name] && headroom[name].seconds_left < SOON_S);
+  if (ending) return ['degraded', `A node is running out of ${ending}`, `At its recent pace, it lasts ${lasts(headroom[ending])}. Add machines, or keep links for less time.`];
+  if (headroom.capacity?.used_percent > HIGH_USE_PERCENT) return ['degraded', 'There is little reserve', 'Answers are current, but a rise in traffic or a lost node would make them late.'];
   return ['healthy', 'All is well', 'Every node is up, answers are current, and everything has a spare copy.'];
 }

@@ -16,6 +16,8 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,6 +51,12 @@ final class Metrics {
     Metrics(RecentStatus status, Connections connections) {
         this.status = status;
         new JvmMemoryMetrics().bindTo(registry);
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            FunctionCounter.builder("tercet.collector.seconds", collector, each -> each.getCollectionTime() / 1e3)
+                    .description("The time that the JVM has spent collecting garbage")
+                    .tag("name", collector.getName())
+                    .register(registry);
+        }
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tercet.build.info", () -> 1)
                 .description("1, with this node's version and format")

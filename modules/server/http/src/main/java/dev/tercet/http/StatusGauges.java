@@ -1,14 +1,17 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Headroom;
 import dev.tercet.api.Status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Status as gauges. Each node reports its own figures and its site's links, so series grow in step with the cluster.
@@ -64,6 +67,22 @@ final class StatusGauges {
                 "The share of its time that the cluster's busiest leader is idle",
                 status -> status.reservePercent().stream().mapToObj(percent -> row(Tags.empty(), percent / 100.0)));
         add(
+                "capacity.used.ratio",
+                "The estimated share of the cluster's capacity that is in use, with the resource that limits it",
+                status -> Stream.ofNullable(status.headroom().capacity())
+                        .map(capacity -> row(
+                                Tags.of(
+                                        "limited_by",
+                                        capacity.limitedBy().name().toLowerCase(Locale.ROOT)),
+                                capacity.usedPercent() / 100.0)));
+        add(
+                "capacity.records.per.second",
+                "The estimated rate that the cluster could take",
+                status -> Stream.ofNullable(status.headroom().capacity())
+                        .map(capacity -> row(Tags.empty(), capacity.recordsPerS())));
+        supply("disk", Headroom::disk);
+        supply("memory", Headroom::memory);
+        add(
                 "memory.held.bytes",
                 "This node's memory, by what holds it",
                 status -> status.nodes().stream()
@@ -107,6 +126,14 @@ final class StatusGauges {
                 status -> status.nodes().stream()
                         .filter(node -> node.name().equals(status.node()))
                         .map(node -> row(Tags.empty(), value.apply(node))));
+    }
+
+    private void supply(String name, Function<Headroom, Headroom.@Nullable Supply> supply) {
+        add(
+                name + ".lasts.seconds",
+                "Until the first node runs out of " + name + " at its recent pace; absent if none is filling",
+                status -> Stream.ofNullable(supply.apply(status.headroom()))
+                        .map(first -> row(Tags.of("name", first.node()), first.secondsLeft())));
     }
 
     private void scrub(String name, String description, Function<Status.Scrub, Number> value) {

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.FeedPosition;
+import dev.tercet.api.Headroom;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Offsets;
@@ -272,7 +273,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
                         "1.2.3+abc",
                         new Status.Usage(Map.of("idle", 60), Map.of("deltas", 10L)))),
                 List.of(new Status.Buffer("oslo/0", "oslo-1", "lagos", watermark, 1, 2, 3)),
-                List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)));
+                List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)),
+                new Headroom(
+                        100,
+                        new Headroom.Capacity(400, 25, false, Headroom.Resource.PROCESSORS, "oslo-1"),
+                        new Headroom.Supply("oslo-1", 86_400),
+                        new Headroom.Supply("oslo-1", 3_600)));
     }
 
     @Override

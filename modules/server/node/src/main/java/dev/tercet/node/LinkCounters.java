@@ -41,7 +41,8 @@ record LinkCounters(Path file) implements UnaryOperator<Status> {
                 status.sites(),
                 status.nodes(),
                 status.buffers(),
-                links);
+                links,
+                status.headroom());
     }
 
     private static long bytes(List<Counter> counters, Status.Link link) {

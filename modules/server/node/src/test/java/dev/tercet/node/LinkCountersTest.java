@@ -2,6 +2,7 @@ package dev.tercet.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Headroom;
 import dev.tercet.api.Status;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,8 @@ class LinkCountersTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                links);
+                links,
+                Headroom.UNKNOWN);
         LinkCounters counters = new LinkCounters(folder.resolve("counters.json"));
         assertThat(counters.apply(status)).isEqualTo(status);
         Files.writeString(counters.file(), "[{\"from\": \"b\", \"to\": \"a\", \"bytes\": 70}]");

@@ -129,7 +129,7 @@ final class StatusCommand implements Callable<Integer> {
         if (!status.moves().isEmpty()) {
             lines.add(progress(status.moves()));
         }
-        status.reservePercent().ifPresent(percent -> lines.add(reserve(status, percent)));
+        lines.addAll(HeadroomText.of(status));
         lines.add(versions(status));
         // The links of an unreachable or retired site are all down, so they are not listed.
         List<String> gone = status.sites().stream()
@@ -144,18 +144,6 @@ final class StatusCommand implements Callable<Integer> {
                         Collectors.mapping(Status.Link::to, Collectors.joining(", "))))
                 .forEach((from, to) -> lines.add("Link down from " + from + " to " + to));
         return String.join("\n", lines) + "\n";
-    }
-
-    /** A leader that waits for something else is idle too, and that time is no reserve. */
-    private static String reserve(Status status, int percent) {
-        String idle = "the busiest leader is idle " + percent + "% of the time";
-        if (status.shortages().stream().anyMatch(shortage -> shortage.startsWith(Status.OVERLOAD))) {
-            return "Reserve: none. Although " + idle + ", it then waits for processors, disks or links that other work"
-                    + " has filled.";
-        }
-        return status.shortages().isEmpty()
-                ? "Reserve: " + idle + "."
-                : "Reserve: " + idle + ", but batches are refused for the reason above.";
     }
 
     private static String versions(Status status) {

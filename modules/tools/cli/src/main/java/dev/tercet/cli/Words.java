@@ -37,6 +37,9 @@ final class Words {
         if (seconds < 120) {
             return decimal(Math.round(millis / 100.0) / 10.0, 1) + " s";
         }
+        if (seconds >= 10 * 86_400) {
+            return number(millis / 86_400_000) + " days";
+        }
         return seconds < 7200 ? millis / 60_000 + " min" : number(millis / 3_600_000) + " h";
     }
 

@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Headroom;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
@@ -92,7 +93,8 @@ class BackupStartTest {
                         List.of(),
                         List.of(),
                         List.of(),
-                        List.of()),
+                        List.of(),
+                        Headroom.UNKNOWN),
                 lastDone,
                 _ -> hasLaterBatches,
                 () -> now += BackupStart.POLL_MILLIS,

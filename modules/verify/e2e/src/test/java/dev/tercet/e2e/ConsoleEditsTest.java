@@ -373,7 +373,7 @@ class ConsoleEditsTest {
         intercept("""
                 if (url.startsWith('/v1/status')) {
                   const status = {...await (await real(url, request)).json(), state: 'fresh', redundant: true};
-                  status.nodes[0].usage.leader_time.idle = 25;
+                  status.headroom = {capacity: {records_per_s: 400, used_percent: 75, limited_by: 'counting', at: 'a'}};
                   status.links[0].up = !window.isCut;
                   return Response.json(status);
                 }""");

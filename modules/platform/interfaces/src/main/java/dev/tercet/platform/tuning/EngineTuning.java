@@ -56,6 +56,18 @@ public final class EngineTuning extends DerivedSection {
     /** How often status is checked for problems to log. Shorter ones are left to the metrics. */
     public final long statusLogMillis = 2_000;
 
+    /** The rate and the use of resources are averaged over this time, which holds many epochs and steps of the sweep. */
+    public final long headroomMillis = 30_000;
+
+    /** Free disk and memory are noted this often. */
+    public final long trendStepMillis = 120_000;
+
+    /** They are kept for three days, so that each third holds a whole day's rise and fall. */
+    public final long trendMillis = 3 * 86_400_000L;
+
+    /** A shorter time shows no trend. */
+    public final long leastTrendMillis = 15 * 60_000;
+
     /** The log warns when T is this old, which is later than status does, so that a failover is not reported. */
     public final long loggedLagMillis = deadlines.freshMillis / 3;
 
