@@ -37,6 +37,20 @@ Its formula for reads would add about 7 cores, which is still just over a quarte
 | Machines of 8 cores, 32 GiB and 1,800 GiB of disk | 25 | 107 |
 | With 16 cores and 128 GiB | 10 | 52 |
 
+## The peak
+
+The costs above gave the real size five times the rate that it took, since its machines [are five sixths idle at their peak](where-time-goes.md#what-stands-in-the-way-now). A team ends each epoch together, so the rate of one part is the limit.
+
+| A part takes | Records/s | Fitted to |
+|---|--:|---|
+| If its site's files do not fit in memory | 100,000 | 4.6M/s at the real size, with 12 parts, of which the busiest duty has 27% of the records |
+| If they do | 230,000 | 3.4M/s of `settled` on one machine, with 4 parts and its files in memory. That run was also short of processors |
+
+The plan advises enough parts to keep a team half idle, wants two cores for each, and gives the least of the three peaks that parts, cores and reads allow. **Each constant rests on one run,** so the plan agrees with those two by construction.
+
+**Bytes between sites.** The plan left out what a shadow copies from its home, and so gave 8.8 bytes a record where runs sent 11.4 to 13.3. With the cost model's 4 bytes for a row of credits it gave 16.0, so a copied row is taken to have 2, which gives 12.6.
+Those bytes are only forecast. The search for a plan still ignores them, since a shadow computes for itself when its link has no room.
+
 **Not measured:** the default machine's 500,000 reads a second are an assumption about a local NVMe disk, so measure yours. No page is taken to be hotter than another, which is the cautious side.
 The rate of new edges is taken to be steady. With retention, the graph is taken to settle at the new edges of one window, which is a lower bound.
-Caches are taken to be warm, and the waiting between parts is left out. There are more costs for a record than runs to fit them to, so only their sums mean much.
+Caches are taken to be warm. There are more costs for a record than runs to fit them to, so only their sums mean much.

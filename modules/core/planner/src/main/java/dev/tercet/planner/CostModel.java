@@ -18,6 +18,10 @@ final class CostModel {
     private static final double EDGE_BYTES = 6;
     private static final double CREDIT_ROW_BYTES = 4;
     private static final double NEW_EDGE_SHARE = 0.5;
+    /** Of the rows that a shadow copies. It is fitted to the bytes that runs have sent (journal/sizing.md). */
+    private static final double COPIED_ROW_BYTES = 2;
+
+    private static final double SKETCH_BYTES_PER_RECORD = 0.25;
     /** How busy a shadow is beside a home. It holds as much, but only copies changes once the graph has left memory. */
     private static final double SHADOW_WEIGHT = 0.5;
     /** A plan may use half of a link. The rest is for catching up after an outage, and for relaying. */
@@ -173,20 +177,25 @@ final class CostModel {
 
     Forecast forecast(Placement placement) {
         measure(placement);
-        double bytes = 0;
-        double cost = 0;
         List<String> excesses = new ArrayList<>();
         for (int from : live) {
             if (siteHeld[from] > maxShare[from]) {
                 excesses.add("site %s holds more than its max_share".formatted(topology.siteName(from)));
             }
             for (int to : live) {
-                bytes += linkBytes[from][to];
-                cost += linkBytes[from][to] * bytePrice[from][to];
                 if (linkBytes[from][to] * mbitSPerByte > USABLE_BANDWIDTH * mbitS[from][to]) {
                     excesses.add("the link from %s to %s is more than half full"
                             .formatted(topology.siteName(from), topology.siteName(to)));
                 }
+            }
+        }
+        standBy(placement);
+        double bytes = 0;
+        double cost = 0;
+        for (int from : live) {
+            for (int to : live) {
+                bytes += linkBytes[from][to];
+                cost += linkBytes[from][to] * bytePrice[from][to];
             }
         }
         List<List<Double>> loads = Arrays.stream(linkBytes)
@@ -195,6 +204,22 @@ final class CostModel {
                 .toList();
         return new Forecast(
                 copies, bytes, cost, loads, Arrays.stream(siteHeld).boxed().toList(), tallied(placement), excesses);
+    }
+
+    /** A shadow copies its home's credits and sketches. It does so only while the link has room, so no plan turns on that. */
+    private void standBy(Placement placement) {
+        double[] bytes = Arrays.stream(counted(placement))
+                .mapToDouble(classes -> shareOf(classes) * SKETCH_BYTES_PER_RECORD)
+                .toArray();
+        for (int triple = 0; triple < demand.classesOf.length; triple++) {
+            bytes[placement.owners()[triple]] +=
+                    Arrays.stream(demand.creditRows[triple]).sum() * NEW_EDGE_SHARE * COPIED_ROW_BYTES;
+        }
+        for (int duty = 0; duty < regions; duty++) {
+            int home = placement.homes()[duty];
+            int shadow = placement.shadows()[duty];
+            linkBytes[home][shadow] += home == shadow ? 0 : bytes[duty];
+        }
     }
 
     private List<Long> tallied(Placement placement) {
@@ -267,7 +292,7 @@ final class CostModel {
         }
     }
 
-    /** Both of a duty's sites compute its credits, and a tally reads them from the nearer. */
+    /** Both of a duty's sites have its credits, and a tally reads them from the nearer. */
     private void sendCredits(Placement placement, int duty, int to, double bytes) {
         int home = placement.homes()[duty];
         int shadow = placement.shadows()[duty];

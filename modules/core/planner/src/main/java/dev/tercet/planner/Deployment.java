@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param parts a good value for the setting of that name
  * @param daysUntilFull until the first site runs out of anything, if edges keep coming at the given rate; null if none do
  * @param settled what retention leads to; null if it is off
+ * @param peak of these machines, with the parts that the settings have, or else with those that are advised
  */
 public record Deployment(
         List<Site> sites,
@@ -22,7 +23,8 @@ public record Deployment(
         int parts,
         long edgesWhenFull,
         @Nullable Double daysUntilFull,
-        @Nullable Settled settled) {
+        @Nullable Settled settled,
+        Peak peak) {
     private static final double SECONDS_PER_DAY = 86_400;
 
     /** They cost little, and let the smallest sites grow eightfold. */
@@ -32,10 +34,11 @@ public record Deployment(
     public record Settled(long edges, int machines) {}
 
     /**
-     * @param limit what decides the number of machines: disk, reads, memory, cores, or replicas, which need two
+     * @param limit what decides the number of machines: disk, reads, memory, cores, counting, or replicas, which need two
      * @param memoryBytes what it cannot do without. The rest of the machines' memory caches pages.
      * @param edgesWhenFull how many edges the cluster can hold before these machines run out of something
-     * @param runsOutOf what that is: disk, reads, memory or cores
+     * @param runsOutOf what that is: disk, reads, memory, cores or counting
+     * @param leastParts with which its team is busy for half of the time
      */
     public record Site(
             String name,
@@ -46,7 +49,11 @@ public record Deployment(
             long diskBytes,
             long readsPerS,
             long edgesWhenFull,
-            String runsOutOf) {}
+            String runsOutOf,
+            int leastParts) {}
+
+    /** @param limit cores, reads, or counting, which is the time that a team takes for an epoch */
+    public record Peak(long recordsPerS, String site, String limit) {}
 
     /** @param readsPerS random reads of 4 KiB */
     public record Machine(int cores, long memoryBytes, long diskBytes, long readsPerS) {}
@@ -62,15 +69,25 @@ public record Deployment(
         // The parts are fixed for life, so they must also do for the machines that are added as the graph grows.
         List<Site> whenFull = sites(topology, forecast, new Goal(edgesWhenFull, goal.newEdgesPerDay, goal.machine));
         int grown = Math.max(largest(whenFull), largest(settled));
-        int parts = Math.max(Math.max(LEAST_PARTS, Topology.partsFor(largest(sites))), Math.ceilDiv(grown, 2));
+        int forTheRate = sites.stream().mapToInt(Site::leastParts).reduce(LEAST_PARTS, Math::max);
+        int parts = Math.min(
+                topology.settings().mostParts(),
+                Math.max(Math.max(forTheRate, Topology.partsFor(largest(sites))), Math.ceilDiv(grown, 2)));
+        int partsInUse = topology.settings().parts() > 0 ? topology.settings().parts() : parts;
+        Peak peak = sites.stream()
+                .map(site -> new SiteNeeds(topology, forecast, goal, topology.site(site.name), false)
+                        .peak(site.machines, partsInUse))
+                .min(Comparator.comparingLong(Peak::recordsPerS))
+                .orElseThrow();
         return new Deployment(
                 sites,
                 machines(sites),
                 machines(sites(topology, forecast, goal, true)),
-                Math.min(parts, topology.settings().mostParts()),
+                parts,
                 edgesWhenFull,
                 goal.newEdgesPerDay > 0 ? (double) (edgesWhenFull - goal.edges) / goal.newEdgesPerDay : null,
-                topology.settings().retentionS() > 0 ? new Settled(settledEdges, machines(settled)) : null);
+                topology.settings().retentionS() > 0 ? new Settled(settledEdges, machines(settled)) : null,
+                peak);
     }
 
     /** 0 if retention is off. */

@@ -9,7 +9,7 @@ import java.util.Set;
  * What a plan is predicted to cost.
  *
  * @param copies how many times a record crosses between sites
- * @param bytesPerRecord between sites, for edges and credits
+ * @param bytesPerRecord between sites, for edges and credits, those that shadows copy included
  * @param cost those bytes, each times its link's price and weighted delay
  * @param mbitS by sender, then receiver
  * @param shares by site: what it counts and keeps two replicas of, as a home or a shadow, where 1 is the whole graph

@@ -34,6 +34,11 @@ final class SiteNeeds {
     private static final double MICROS_PER_CHANGE = 6;
     private static final double MICROS_PER_READ = 10;
 
+    // A team ends each epoch together, so its parts bound the rate long before its processors do.
+    private static final double RECORDS_PER_S_OF_A_PART_IN_MEMORY = 230_000;
+    private static final double RECORDS_PER_S_OF_A_PART_ON_DISK = 100_000;
+    private static final int CORES_PER_PART = 2;
+
     /** Subscribers also call numbers outside every prefix, which get rows and counts too. */
     private static final double NUMBERS_PER_SUBSCRIBER = 1.5;
     /** In each copy of the edges. A number has a row in every duty that holds any edge of it. */
@@ -60,6 +65,7 @@ final class SiteNeeds {
     private final Topology.Site site;
     private final Goal goal;
     private final Machine machine;
+    private final double recordsPerS;
     private final double lookupsPerS;
     /** Edges that come or go. */
     private final double changesPerS;
@@ -83,7 +89,7 @@ final class SiteNeeds {
         this.site = topology.sites().get(index);
         this.goal = goal;
         this.machine = goal.machine();
-        double recordsPerS =
+        recordsPerS =
                 topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
         double subscribers =
                 topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
@@ -134,7 +140,32 @@ final class SiteNeeds {
                 (long) diskBytes,
                 (long) readsPerS(machines),
                 edgesWhenFull,
-                holding(edgesWhenFull + 1).shortage(machines, FULL).orElse("disk"));
+                holding(edgesWhenFull + 1).shortage(machines, FULL).orElse("disk"),
+                leastParts(machines));
+    }
+
+    /** The rate of the whole cluster that this site allows, if the records stay of one kind. */
+    Deployment.Peak peak(int machines, int parts) {
+        double ofCores = machines * (FULL * machine.cores() - CORES_PER_MACHINE) / workingCores(machines);
+        double ofReads = FULL * machines * machine.readsPerS() / readsPerS(machines);
+        double ofCounting = Math.min(parts, machines * machine.cores()) / busyParts(machines);
+        double least = Math.min(ofCounting, Math.min(ofCores, ofReads));
+        return new Deployment.Peak(
+                (long) (least * recordsPerS),
+                site.name(),
+                least == ofCounting ? "counting" : least == ofReads ? "reads" : "cores");
+    }
+
+    private int leastParts(int machines) {
+        return Math.min(topology.settings().mostParts(), (int) Math.ceil(busyParts(machines) / USABLE_AT_GOAL));
+    }
+
+    /** So many parts would have no time to spare. */
+    private double busyParts(int machines) {
+        double ofOne = cacheBytes(machines) < Hosting.REPLICAS_AT_A_SITE * hotFileBytes
+                ? RECORDS_PER_S_OF_A_PART_ON_DISK
+                : RECORDS_PER_S_OF_A_PART_IN_MEMORY;
+        return forecast.shares().get(index) / 2 * recordsPerS / ofOne;
     }
 
     /** Every need grows with the edges, so a bisection finds where the first of them runs out. */
@@ -164,6 +195,9 @@ final class SiteNeeds {
             return Optional.of("memory");
         } else if (readsPerS(machines) > usable * machines * machine.readsPerS()) {
             return Optional.of("reads");
+        } else if (CORES_PER_PART * Math.min(topology.settings().mostParts(), busyParts(machines) / usable)
+                > (double) machines * machine.cores()) {
+            return Optional.of("counting");
         }
         return workingCores(machines) > usable * machines * (machine.cores() - CORES_PER_MACHINE)
                 ? Optional.of("cores")

@@ -45,6 +45,31 @@ class DeploymentTest {
         assertThat(oslo.diskBytes() - daysBytes).isCloseTo(24 * 19_800_000_000L, withinPercentage(25));
     }
 
+    /** The constants were fitted to these two peaks. See journal/sizing.md. */
+    @Test
+    void thePartsSetThePeakAsTheyDidInTheMeasuredRuns() {
+        Deployment.Machine rented = new Deployment.Machine(4, 16 * GIB, 48 * GIB, 150_000);
+        Deployment.Peak realSize = withParts(12, 30_000_000_000L, rented).peak();
+        assertThat(realSize.recordsPerS()).isCloseTo(4_600_000L, withinPercentage(10));
+        assertThat(realSize.limit()).isEqualTo("counting");
+
+        Deployment tooFewParts = withParts(4, 220_000_000L, new Deployment.Machine(8, 32 * GIB, 1_800 * GIB, 500_000));
+        assertThat(tooFewParts.peak().recordsPerS()).isCloseTo(3_400_000L, withinPercentage(10));
+        assertThat(size(EDGES, 1_800, 500_000).peak().recordsPerS()).isGreaterThan(2 * 2_000_000L * 9 / 10);
+    }
+
+    @Test
+    void theForecastHasWhatShadowsCopy() {
+        // Runs sent 11.4 to 13.3 bytes a record (journal/sketches.md).
+        assertThat(FORECAST.bytesPerRecord()).isCloseTo(12.4, withinPercentage(20));
+    }
+
+    private static Deployment withParts(int parts, long edges, Deployment.Machine machine) {
+        Topology topology = HALVARD.with(
+                HALVARD.settings().withForgetting(2_251_338, 86_400).withParts(parts, 4));
+        return Deployment.of(topology, FORECAST, new Deployment.Goal(edges, 8_640_000_000L, machine));
+    }
+
     @Test
     void theMachinesLastUntilTheirFirstLimitAndNotUntilTheirDisksAreFull() {
         Deployment deployment = size(EDGES, 1_800, 500_000);

@@ -264,7 +264,7 @@ final class PlanCommand implements Runnable {
                 LoadText.percent(
                         forecast.shares().stream().mapToDouble(share -> share).sum())));
         return table
-                + "Bytes are of edges and count deltas. Cost is bytes x (price + delay_weight x round trip / 100 ms).\n";
+                + "Bytes are of edges and count deltas, those for shadows too. Cost is bytes x (price + delay_weight x round trip / 100 ms).\n";
     }
 
     private static String needs(Deployment deployment) {
@@ -297,7 +297,11 @@ final class PlanCommand implements Runnable {
                                 machineGib,
                                 machineDiskGib,
                                 Words.number(goal.edges()))
-                + "By the estimate, at most half of their cores, disks and reads are then in use.\n"
+                + "They would take about %s records/s at most, limited by %s at %s.\n"
+                        .formatted(
+                                HeadroomText.roughly(deployment.peak().recordsPerS()),
+                                deployment.peak().limit(),
+                                deployment.peak().site())
                 + "With %d machines, two of them can count each part all the time, so that a slow one delays nothing.\n"
                         .formatted(deployment.machinesToRace())
                 + "The first site to be full is %s, which runs out of %s at %s edges%s.\n"
@@ -306,7 +310,7 @@ final class PlanCommand implements Runnable {
                                 deployment.firstFull().runsOutOf(),
                                 Words.number(deployment.edgesWhenFull()),
                                 growth)
-                + (settled == null
+                + (settled == null || settled.edges() == goal.edges()
                         ? ""
                         : "Under this retention the graph settles at %s edges or more, which take at least %d machines.\n"
                                 .formatted(Words.number(settled.edges()), settled.machines()));
@@ -319,7 +323,10 @@ final class PlanCommand implements Runnable {
                 + (given > 0 && 2 * given < deployment.largestSite()
                         ? "\nWarning: the file has \"parts\": %d, which cannot keep a site of %d machines busy. These sizes need more parts."
                                 .formatted(given, deployment.largestSite())
-                        : "");
+                        : given > 0 && deployment.sites().stream().anyMatch(site -> site.leastParts() > given)
+                                ? "\nWarning: with the file's \"parts\": %d, this rate is over half of what can be counted."
+                                        .formatted(given)
+                                : "");
     }
 
     private static String lanes(Topology topology) {
@@ -335,8 +342,7 @@ final class PlanCommand implements Runnable {
 
     /** The figures are from docs/performance.md. */
     private static String caveat(long recordsPerS, long edges) {
-        return "These are lower bounds. They add up the costs of single threads, and leave out the waiting between parts."
-                + "\nTheir costs are fitted to a graph beyond memory under retention, with warm caches."
+        return "These figures are fitted to runs with warm caches, and leave half of the cores, disks and reads free."
                 + (recordsPerS > FASTEST_MEASURED_RECORDS_PER_S
                         ? "\nWarning: no run has taken " + Words.number(recordsPerS) + " records/s for minutes on end."
                         : "")

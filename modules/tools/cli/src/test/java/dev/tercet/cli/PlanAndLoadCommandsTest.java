@@ -100,7 +100,8 @@ class PlanAndLoadCommandsTest {
                         "plan",
                         Files.writeString(folder.resolve("t.json"), faster).toString()))
                 .isZero();
-        assertThat(out.toString()).contains("lower bounds", "no run has taken 10,000,000 records/s");
+        assertThat(out.toString())
+                .contains("At least", "Measure your own machines", "no run has taken 10,000,000 records/s");
     }
 
     @Test
