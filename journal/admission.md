@@ -19,6 +19,8 @@ The same change of order made the stall in `StarvedBatchTest` last 32 s, and so 
 
 **While the cluster is well, a lane may also hold [an advance](sudden-load.md)**, so that a sudden load need not wait for that measure.
 
+**After a pause of T, a lane may hold 6 s of counting for a moment,** so that [its queue comes in at once](pauses-and-admission.md).
+
 **A lane that has been full for 2 s admits evenly** (`Pace`): at T's speed, and faster or slower so as to reach its limit in another 2 s. After 10 s it counts as *overloaded*.
 [Capacity](capacity.md) has the reasons and the measurements.
 

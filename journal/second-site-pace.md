@@ -24,4 +24,6 @@ The 15 minutes are a judgement. A site that stores three quarters of the load ge
 
 **Measured only on a model of the site,** in `SecondSitePaceTest`. At a tenth, a half and nine tenths of the load, the site catches up within four times its work, and the lanes meanwhile keep 60% to 70% of its rate. No whole cluster has been run for long enough to reach the brake.
 
-**What is left.** Both bugs' tests still fail, by the limit above. A site that stays too slow falls behind again as soon as the brake is off, so it is current only now and then. A lane's new leader counts the 15 minutes anew.
+**What is left.** Both bugs' tests still fail, by the limit above. A site that stays too slow falls behind again as soon as the brake is off, so it is current only now and then.
+
+At first each leader counted the 15 minutes for itself. At the real size lanes changed leaders every few minutes, so the brake would never have come on. Every node of a site now counts, from gossip, and only one that restarts begins again.

@@ -16,6 +16,16 @@ A fourth node could note each entry's number instead, so that three are left to 
 A fourth node could also be awaited for only 50 ms after the other three, and be dropped without the registry. A takeover would go on without the spare if that node, too, lacks the next entry. A loss would then take two old disks, an absent spare and a late fourth node, which is one fault more than [the fault model](../../docs/guarantees.md#the-fault-model) already leaves out.
 That is the design to try, and was not built. It needs a second ledger of empty entries beside each open one, and a third more syncs of bookies. If the note goes out with its entry, a loss of power can leave it one ahead of intact disks, and the lane waits as it does now. If it follows the confirmation, each acknowledgement takes one more sync, and at a site of two nodes one more crossing.
 
+These were weighed again later, and the wait was kept, since each cheap way gives up a promise.
+
+| Option | Why not |
+|---|---|
+| Go on once the cluster has given the machine up, after 45 s | It is five lines, and the bookmark would still show any loss of over a second. But two disks that forget their last second would then lose batches that the spare has, and promise 1 covers that today |
+| A note to a fourth node, which nobody waits for | It narrows that second to milliseconds, but does not close it, and costs a sync for each batch |
+| A fourth full copy, so that any three may speak | It weakens nothing. But every acknowledgement would wait for one more machine, on the path that sets the p99. A site of two nodes would send everything across its link twice |
+
+The wait takes a restart of the leader and of its partner at once, so of machines at two sites. A loss of power at one site does not meet it.
+
 Start the machine, or an empty one under its name, or [remove it](../../docs/emergencies.md#power-is-lost).
 
 **Test.** `DeadlineTest.theOtherLaneGoesOnBesideAnAbsentMachine` is the earlier test, unchanged, and is expected to fail.

@@ -11,7 +11,7 @@ import java.util.TreeMap;
  * jumps, and it fades while T stands still. Little is taken on trust, since an acknowledged batch cannot be given back:
  * an idle lane begins with very little beside its {@link Advance}, and each round that is counted in time makes room for
  * a larger one.
- * A lane that stays full keeps to a {@link Pace}.
+ * A lane that stays full keeps to a {@link Pace}, and one that has only been paused gets a {@link Recovery}.
  */
 final class BacklogLimit {
     /** Bounds the memory while T is frozen. Beyond it, the newest stamps share one entry. */
@@ -22,6 +22,7 @@ final class BacklogLimit {
 
     private final AdmissionTuning tuning;
     private final Pace pace;
+    private final Recovery recovery;
     private final TreeMap<Long, Totals> totalsByStamp = new TreeMap<>();
     private Totals newestCounted;
     private long admitted;
@@ -47,6 +48,7 @@ final class BacklogLimit {
         wayMillis = tuning.caughtUpMillis;
         least = tuning.firstBacklogRecords;
         pace = new Pace(tuning);
+        recovery = new Recovery(tuning);
         newestCounted = new Totals(nowMillis, 0, 0);
     }
 
@@ -67,12 +69,22 @@ final class BacklogLimit {
                 pace.noteFull(nowMillis);
             }
             adjustLeast(passed, nowMillis - passed.atMillis);
+            long waitedMillis = Math.max(tuning.minMeasureMillis, nowMillis - passed.atMillis);
+            if (!isPrompt(waitedMillis)) {
+                recovery.passedLate(nowMillis, passed.admitted - passed.counted, waitedMillis);
+            } else if (!wasFull) {
+                recovery.passedPromptly(nowMillis, passed.admitted - passed.counted, waitedMillis);
+            }
             newestCounted = passed;
+        }
+        if (newestCounted.admitted == 0 && admitted > 0 && nowMillis < grantedUntilMillis) {
+            // T waits for a new leader's takeover, which says nothing of its speed.
+            grantedUntilMillis = Math.max(grantedUntilMillis, nowMillis + tuning.caughtUpMillis);
         }
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
         long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + 2 * overdueMillis);
         double perMilli = (double) (newestCounted.admitted - newestCounted.counted) / measuredMillis;
-        limit = (long) (perMilli * backlogMillis);
+        limit = Math.max((long) (perMilli * backlogMillis), recovery.records(nowMillis, overdueMillis));
         pace.observe(nowMillis, limit(nowMillis) - backlog() + (long) (perMilli * tuning.paceMillis));
     }
 

@@ -15,8 +15,10 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -47,6 +49,7 @@ final class ClusterHealth {
     private final Peers peers;
     private final LinkHealth links;
     private final Diagnosis diagnosis;
+    private final Map<LaneId, SecondSitePace> paces = new TreeMap<>();
     private List<Incarnation> lastLive = List.of();
     private Optional<TercetException> shortage = Optional.empty();
     private EpochLimit.Budget epochBudget;
@@ -93,6 +96,9 @@ final class ClusterHealth {
                     savingUntilMillis = nowMillis + tuning.failoverMillis;
                 }
             });
+            if (id.site() == state.site()) {
+                secondSitePace(id).observe(nowMillis, state.watermarkMillis(), archivedStamp(), throughput.saved(id));
+            }
         }
         counted.refresh();
         // Counting seems to take a step when a site is found to be missing, which says nothing about its speed.
@@ -109,6 +115,17 @@ final class ClusterHealth {
                     .max()
                     .orElse(0));
         }
+    }
+
+    /** Every node of the lane's site keeps one, so that the lane's next leader need not begin again. */
+    SecondSitePace secondSitePace(LaneId id) {
+        return paces.computeIfAbsent(
+                id,
+                _ -> new SecondSitePace(tuning, scheduler.monotonicMillis(), state.watermarkMillis(), archivedStamp()));
+    }
+
+    private long archivedStamp() {
+        return state.record().settings().stampOf(state.progress().archived());
     }
 
     /** The refusal for every new batch at this site, if there is one. */

@@ -116,8 +116,7 @@ final class Lane {
                 LaneId.all(record).indexOf(id),
                 health::epochBudget);
         gate = new LaneGate(platform, health, id, configuredPerS, settings, stamper, laggards, epochLimit);
-        secondSite = new SecondSitePace(
-                platform.tuning().admission(), scheduler.monotonicMillis(), state.watermarkMillis(), archivedStamp());
+        secondSite = health.secondSitePace(id);
         uplink = new Uplink(platform, network, log::partner);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
@@ -134,7 +133,6 @@ final class Lane {
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
                 laggards.observe();
-                secondSite.observe(scheduler.monotonicMillis(), state.watermarkMillis(), archivedStamp(), records);
                 gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 coarseness.observe(peers.liveReports());
@@ -511,10 +509,6 @@ final class Lane {
             }
             scheduler.sleep(pollMillis);
         }
-    }
-
-    private long archivedStamp() {
-        return settings.stampOf(state.progress().archived());
     }
 
     private Stream<Usage> usageAt(int anySite) {

@@ -38,7 +38,7 @@ final class SecondSitePace {
         recordsByStamp.put(watermark, 0L);
     }
 
-    /** To be called several times a second, with all records that this leader has saved. */
+    /** To be called several times a second, with all records that the lane has saved since it began to look. */
     void observe(long nowMillis, long watermark, long archived, long records) {
         if (nowMillis - last.atMillis < tuning.secondSiteLookMillis) {
             return;
@@ -53,7 +53,7 @@ final class SecondSitePace {
         boolean isBehind = watermark - archived > tuning.secondSiteLookMillis;
         boolean moves = nowMillis - movedMillis < tuning.secondSiteStillMillis;
         lostMillis = isBehind ? lostMillis : 0;
-        // Of an earlier leader's epochs, it is not known how many records they had.
+        // Of the epochs before this node's start, it is not known how many records they had.
         applies = isBehind
                 && moves
                 && archived >= recordsByStamp.firstKey()

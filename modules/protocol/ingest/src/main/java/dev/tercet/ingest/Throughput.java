@@ -86,6 +86,12 @@ final class Throughput {
         }
     }
 
+    /** The lane's records since this node first heard of it, under all its leaders. */
+    long saved(LaneId id) {
+        Rate rate = lanes.get(id);
+        return rate == null ? 0 : rate.saved;
+    }
+
     double perS(LaneId id) {
         Rate rate = lanes.get(id);
         return rate == null ? 0 : rate.perS;

@@ -8,6 +8,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** The quietest lane may hold more. All lanes wait for the same T, so it grows at the others' cost. */
     public final long quietestBacklogMillis = deadlines.freshMillis / 2;
 
+    /** Just after a pause of T, a lane may hold this much, so that its queue comes in at once. More would let a slowing make T stale. */
+    public final long recoveryBacklogMillis = 2 * deadlines.lateMillis;
+
     /** A large batch gets a turn only while all lanes together hold less than this. */
     public final long turnBacklogMillis = deadlines.freshMillis / 3;
 
