@@ -174,6 +174,10 @@ final class FileLookup {
     private void readStates() {
         long[] neighbours = entries.neighbours.values;
         for (int piece = 0; piece < size; piece++) {
+            // A row's dates can be found only by passing all before them, and the sweep takes most rows of a page.
+            if (withDates && (piece == 0 || addresses[piece] != addresses[piece - 1])) {
+                scratch.dates.load(addresses[piece]);
+            }
             if (places[piece] >= 0) {
                 FileRow.readStatesInPage(
                         addresses[piece],

@@ -142,12 +142,19 @@ final class FileRow {
             long bytes = page < 0 ? 0 : file.page(page);
             int row = page < 0 ? -1 : placeIn(page, bytes);
             if (row >= 0) {
+                if (withDates) {
+                    scratch.dates.load(bytes);
+                }
                 readStatesInPage(bytes, row, neighbours, first, end, withDates, scratch, states);
             }
         }
     }
 
-    /** Values are counted from the row's end. So a state first holds 1 + its entry's place, until that end is known. */
+    /**
+     * Values are counted from the row's end. So a state first holds 1 + its entry's place, until that end is known.
+     *
+     * @param withDates the scratch has then loaded the page's dates, and has not passed the row
+     */
     static void readStatesInPage(
             long page, int row, long[] neighbours, int from, int to, boolean withDates, Probe scratch, long[] states) {
         RunReader runs = scratch.runs;
@@ -161,7 +168,6 @@ final class FileRow {
             entries += runs.count();
         }
         if (withDates) {
-            scratch.dates.load(page);
             Page.readValues(page, row, entries, scratch.dates, scratch.values);
         }
         int agesAt = Page.agesAt(page, row);

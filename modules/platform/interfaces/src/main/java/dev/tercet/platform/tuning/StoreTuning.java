@@ -94,8 +94,8 @@ public final class StoreTuning extends DerivedSection {
     /** It remembers what to read for this many times as far, in case it is late. */
     public final int scoutedLags = 8;
 
-    /** Of each epoch it looks at this many bytes of records and hints, which is about one pass. */
-    public final long scoutedBytes = shrink(1 << 20, 2_000);
+    /** Of each epoch it looks at this many bytes of records and hints, which is about two passes. */
+    public final long scoutedBytes = shrink(2 << 20, 2_000);
 
     /** With less room for whole pages, most would be evicted before their turn. */
     public final long leastScoutedCacheBytes = shrink(32 << 20, 16 << 10);
