@@ -31,6 +31,7 @@ So the rules were settled before the designs. **Everything on this page is reaso
 | A restored cluster's own name beside its seed, and backups of format 8, which have the timetable of retention | [Restores under retention](bugs/restored-edges-stay-longer.md) |
 | Two fields of an era of retention, `staggered` and `resumes`. A cluster with several laps begins a new era after finalizing, once three slots are free | [One reading in a period](one-reading.md) |
 | Two kinds of item in a team's messages, from the first epoch of the new rules | [Fewer rounds](few-rounds.md) |
+| Larger rounds for small teams with large heaps, from the same epoch; and batches of any producer with several dates | [A fourth look at the core](large-rounds.md), [the time of a call](call-times.md#a-day-from-a-far-site) |
 | The list of erasures in backups of format 8, and its pages in the registry of a restored cluster | [A replay after a restore](bugs/offsets-that-went-back-undid-an-erasure.md#after-a-restore) |
 | Credits of version 5, whose rows are in a Rice code. With them an erased number always gets a row in its tally's log | [The lean tally](lean-tally.md#credits-in-fewer-bytes), whose own files did not have to change |
 | A note among the credits, with a file of rows beside it, and a call for the blocks of a large entry | [Credits in bulk](credits-in-bulk.md) |

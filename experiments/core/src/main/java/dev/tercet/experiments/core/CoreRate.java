@@ -126,6 +126,7 @@ public final class CoreRate {
                 order(epoch + EPOCHS_READ_AHEAD);
                 Edges share = nextShare();
                 Pass pass = group.begin(HalfEpoch.arrivalsOf(epoch + 1));
+                pass.allowLargeRounds();
                 List<Message> sent = pass.deduplicate(KNOWN_BYTES == 0 ? share : known.sift(share));
                 while (!sent.isEmpty()) {
                     messages.send(index, sent);

@@ -110,6 +110,7 @@ public final class EpochCost {
 
     private void close(HalfEpoch half, List<Edges> records) {
         List<Pass> passes = each("offer", part -> new ShardGroup(grouping, part, duty, shards.get(part)).begin(half, Valuation.of(DATE)));
+        passes.forEach(Pass::allowLargeRounds);
         passes.forEach(pass -> pass.allowLooks(records.getFirst().size() / RECORDS_PER_LOOK));
         List<List<Message>> next = each("offer", part -> passes.get(part).deduplicate(records.get(part)));
         for (; !next.getFirst().isEmpty(); rounds++) {

@@ -19,6 +19,12 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
     /** The rows of about 10,000 new edges at degree 200. */
     public static final int USUAL_ROUND_BYTES = 8 << 20;
 
+    /** Large rounds are at most this many times the usual ones. */
+    private static final int MOST_ROUND_FACTOR = 4;
+
+    /** One node may lead all of a small team's groups, so their large rounds together are no more than this many usual ones. */
+    private static final int TEAM_ROUNDS = 8;
+
     /** A power of two. */
     private static final int MAX_STRANDS = 8;
     /** A strand is worth its cost once it has a record for this many of a round's bytes: usually 4,096 records. */
@@ -68,6 +74,12 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
     /** A group with more records than this, which is usually 131,072, takes its half-epoch in several passes if heaps are small. */
     public int passRecords() {
         return Math.ceilDiv(roundBytes, 8 * Long.BYTES);
+    }
+
+    /** In place of {@link #roundBytes}, where heaps are large. Each round reads the long rows again, so fewer cost less. */
+    int largeRoundBytes() {
+        return (int)
+                Math.min(Integer.MAX_VALUE, (long) roundBytes * Math.clamp(TEAM_ROUNDS / groups, 1, MOST_ROUND_FACTOR));
     }
 
     /** A row that may be longer is read in pieces of this many neighbours. */

@@ -26,13 +26,16 @@ final class Outbox {
 
     private final int[] rowOffsets;
     private final int[] rowSerials;
+    private final int groupBytes;
     private int roundBytes;
     private int serial;
     private boolean full;
     private boolean needsRound;
 
-    Outbox(ShardGroup group, int strands) {
+    /** @param groupBytes how much all the group's strands ship in a round */
+    Outbox(ShardGroup group, int groupBytes, int strands) {
         this.group = group;
+        this.groupBytes = groupBytes;
         shareRoundAmong(strands);
         int groups = group.grouping.groups();
         items = new Wire.Writer[groups];
@@ -44,7 +47,7 @@ final class Outbox {
 
     /** From now on, it has the room of one of so many strands. */
     void shareRoundAmong(int strands) {
-        roundBytes = Math.ceilDiv(group.grouping.roundBytes(), strands);
+        roundBytes = Math.ceilDiv(groupBytes, strands);
     }
 
     /** Whether further rows should wait for the next round. */

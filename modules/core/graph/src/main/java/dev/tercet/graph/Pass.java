@@ -94,6 +94,7 @@ public final class Pass {
     private Due due = Due.RECORDS;
     private Backlog backlog = Backlog.NONE;
     private int round;
+    private int roundBytes;
     private int looks;
     private Optional<CreditOverflow> overflow = Optional.empty();
     private int earliestDate = Dates.NONE;
@@ -104,6 +105,7 @@ public final class Pass {
         this.half = half;
         hubs = new Hubs(group, half, new Rows());
         strands = new Strands(group);
+        roundBytes = group.grouping.roundBytes();
     }
 
     /** @param records this group's share ({@link Grouping#deal}) */
@@ -113,7 +115,7 @@ public final class Pass {
 
     public List<Message> deduplicate(Share share) {
         start(due == Due.RECORDS);
-        strands.begin(half, hubs, valuation, share.route, strandsFor(share));
+        strands.begin(half, hubs, valuation, share.route, roundBytes, strandsFor(share));
         strands.all()
                 .forEach(strand -> strand.clues.begin(
                         half.epoch(),
@@ -183,6 +185,11 @@ public final class Pass {
     /** The outcome then lacks the credits that went there. Call it before the first step. */
     public void overflowInto(CreditOverflow target) {
         overflow = Optional.of(target);
+    }
+
+    /** The group's replicas must agree on this, and the groups need not. Call it before the first step. */
+    public void allowLargeRounds() {
+        roundBytes = group.grouping.largeRoundBytes();
     }
 
     /** Lets it look for {@link Clue}s at so many edges. Call it before the first step. */

@@ -32,14 +32,21 @@ final class Strand {
     private final Rows rows;
 
     /** @param strands how many share the pass's limits */
-    Strand(ShardGroup group, HalfEpoch half, Hubs hubs, Valuation valuation, Pass.Route route, int strands) {
+    Strand(
+            ShardGroup group,
+            HalfEpoch half,
+            Hubs hubs,
+            Valuation valuation,
+            Pass.Route route,
+            int roundBytes,
+            int strands) {
         this.group = group;
         this.half = half;
         this.hubs = hubs;
         this.valuation = valuation;
         rows = half.departures() ? Rows.uncounted() : new Rows();
         renewals = new Renewals(group, valuation);
-        outbox = new Outbox(group, strands);
+        outbox = new Outbox(group, roundBytes, strands);
         shipper = new Shipper(group, half, hubs, rows, outbox);
         deduplicator = new Deduplicator(this, route, rows);
         sums = new CreditSums(group.sharding.multiplier(), group.grouping.looseCredits() / strands);

@@ -17,9 +17,9 @@ final class Strands {
         byShard = new Strand[group.sharding.shards()];
     }
 
-    void begin(HalfEpoch half, Hubs hubs, Valuation valuation, Pass.Route route, int count) {
+    void begin(HalfEpoch half, Hubs hubs, Valuation valuation, Pass.Route route, int roundBytes, int count) {
         for (int strand = 0; strand < count; strand++) {
-            all.add(new Strand(group, half, hubs, valuation, route, count));
+            all.add(new Strand(group, half, hubs, valuation, route, roundBytes, count));
         }
         for (int shard = 0; shard < byShard.length; shard++) {
             byShard[shard] = all.get(group.grouping.strandOf(shard, count));

@@ -181,7 +181,7 @@ class FormatsTest {
         try (PageCache cache = new PageCache(disk, Samples.SMALL_CACHE);
                 Shard shard = new Shard(disk.write(Samples.IDENTITY, Map.of()), cache)) {
             ShardGroup group = new ShardGroup(Grouping.ofParts(Samples.ONE_SHARD, 1), 0, duty, List.of(shard));
-            Outbox outbox = new Outbox(group, 1);
+            Outbox outbox = new Outbox(group, group.grouping.roundBytes(), 1);
             LongList steady = new LongList();
             steady.addAll(new long[] {100, 103, 1_000}, 0, 3);
             outbox.pack(steady, new long[] {50, 60}, 0, 2);

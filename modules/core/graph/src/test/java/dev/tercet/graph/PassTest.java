@@ -69,6 +69,7 @@ class PassTest {
                 Edges records = recordsOf.apply(half);
                 for (Replica site : sites) {
                     site.hasFewRounds = (epoch + sharding.seed()) % 3 != 0;
+                    site.groupsWithLargeRounds = epoch % 3;
                     site.run(grouping, half, records).forEach(credits -> counted.add(credits, half.sign()));
                 }
                 truth.apply(records, half.departures());
@@ -79,6 +80,20 @@ class PassTest {
             }
         }
         sites.forEach(Replica::close);
+    }
+
+    @Test
+    void largeRoundsAreFewer() {
+        Random random = new Random(1);
+        Edges records = records(random, people(random, 200), 5_000);
+        Grouping grouping = new Grouping(FOUR, 2, NO_LIMIT, NO_LIMIT, 1 << 12);
+        try (Replica usual = replica(FOUR, Samples.SMALL_CACHE);
+                Replica large = replica(FOUR, Samples.SMALL_CACHE)) {
+            large.groupsWithLargeRounds = 2;
+            assertThat(counts(large.run(grouping, HalfEpoch.arrivalsOf(1), records)))
+                    .isEqualTo(counts(usual.run(grouping, HalfEpoch.arrivalsOf(1), records)));
+            assertThat(large.rounds).isLessThan(usual.rounds / 2);
+        }
     }
 
     @Test

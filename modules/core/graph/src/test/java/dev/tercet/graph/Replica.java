@@ -28,6 +28,9 @@ final class Replica implements AutoCloseable {
 
     boolean hasFewRounds;
 
+    /** The groups with a lower index have them. */
+    int groupsWithLargeRounds;
+
     long bytesBetweenGroups;
 
     private final Duty duty;
@@ -69,6 +72,7 @@ final class Replica implements AutoCloseable {
                 : half.departures() ? Pass.Route.HELD : Pass.Route.FORWARDED_BESIDE;
         List<Edges> dealt = route == Pass.Route.HELD ? dealToHolders(grouping, records) : grouping.deal(records);
         List<Pass> passes = each(grouping, index -> group(grouping, index).begin(half, valuation));
+        passes.stream().limit(groupsWithLargeRounds).forEach(Pass::allowLargeRounds);
         var outboxes = each(grouping, index -> passes.get(index).deduplicate(new Pass.Share(dealt.get(index), route)));
         for (rounds = 0; !outboxes.getFirst().isEmpty(); rounds++) {
             var last = outboxes;

@@ -29,7 +29,7 @@ class StrandsTest {
     void thoseWithOneCacheTakeTurns() {
         PageCache cache = replica.shards.getFirst().cache();
         Strands strands = new Strands(group);
-        strands.begin(HALF, hubs, Valuation.NONE, Pass.Route.FORWARDED_FIRST, 4);
+        strands.begin(HALF, hubs, Valuation.NONE, Pass.Route.FORWARDED_FIRST, Grouping.USUAL_ROUND_BYTES, 4);
         strands.run(_ -> assertThat(Thread.holdsLock(cache)).isTrue());
     }
 

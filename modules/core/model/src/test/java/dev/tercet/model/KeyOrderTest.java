@@ -18,8 +18,9 @@ class KeyOrderTest {
         int farPercent = random.nextInt(4) * random.nextInt(34);
         long usual = random.nextLong();
         int spreadBits = 1 + random.nextInt(52);
-        long[] words = LongStream.generate(
-                        () -> random.nextInt(100) < farPercent ? random.nextLong() : usual + random.nextLong(1L << spreadBits))
+        long[] words = LongStream.generate(() -> random.nextInt(100) < farPercent
+                        ? random.nextLong()
+                        : usual + random.nextLong(1L << spreadBits))
                 .limit(size + 3)
                 .toArray();
         long[] expected = Arrays.stream(words, 0, size)
@@ -28,6 +29,7 @@ class KeyOrderTest {
                 .mapToLong(word -> word)
                 .toArray();
 
-        assertThat(Arrays.copyOf(KeyOrder.sortAbove(words, size, lowBits), size)).isEqualTo(expected);
+        assertThat(Arrays.copyOf(KeyOrder.sortAbove(words, size, lowBits), size))
+                .isEqualTo(expected);
     }
 }

@@ -53,6 +53,7 @@ final class EpochCloser implements Forgetting.Team {
     private final long epoch;
     private int earliestLive;
     private int rounds;
+    private boolean hasLargeRounds;
     private long entries;
     private long passMillis;
 
@@ -88,6 +89,7 @@ final class EpochCloser implements Forgetting.Team {
     Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar, Transfers transfers, int format) {
         Shares dealt = new Shares(shares, store.grouping(), calendar.stampOf(epoch), format);
         clues.earn(dealt.count());
+        hasLargeRounds = dealt.allowsLargeRounds();
         earliestLive = dealt.areAllLive() ? dealt.earliestDate() : Dates.NONE;
         Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, dealt.erasures(), format);
         Credits departures = forgetting.depart();
@@ -159,6 +161,9 @@ final class EpochCloser implements Forgetting.Team {
         Step step = store.compute(group -> {
             Pass pass = group.begin(half, valuation);
             pass.overflowInto(bulk.overflowOf(half));
+            if (hasLargeRounds) {
+                pass.allowLargeRounds();
+            }
             pass.allowLooks(looks);
             pass.allowSlowClues(earliestLive);
             return step(pass, half, pass.deduplicate(share.apply(group)));

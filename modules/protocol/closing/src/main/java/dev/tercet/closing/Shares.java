@@ -22,6 +22,8 @@ import java.util.List;
 
 /** What the {@link Dealer}s of all lanes have given one part for an epoch. Records are unpacked only as passes ask. */
 final class Shares implements Arrivals {
+    private static final int LARGE_ROUNDS_FORMAT = 11;
+
     /** Records of one date and lane. */
     private record Run(int date, long count, PackedReader bytes) {}
 
@@ -31,6 +33,7 @@ final class Shares implements Arrivals {
     private final int passes;
     private final long count;
     private final long bytes;
+    private final boolean allowsLargeRounds;
 
     /**
      * @param stamp the epoch's. No call is later.
@@ -53,6 +56,8 @@ final class Shares implements Arrivals {
         passes = (int) Math.max(1, Math.ceilDiv(load, grouping.passRecords()));
         count = runs.stream().mapToLong(Run::count).sum();
         bytes = shares.stream().mapToLong(share -> share.length).sum();
+        // Where a heap is small, the load is at least any part's records.
+        allowsLargeRounds = format >= LARGE_ROUNDS_FORMAT && 2 * load < count;
     }
 
     /**
@@ -101,6 +106,11 @@ final class Shares implements Arrivals {
 
     long count() {
         return count;
+    }
+
+    /** It follows from the lanes, so the part's replicas agree on it. */
+    boolean allowsLargeRounds() {
+        return allowsLargeRounds;
     }
 
     /** Whether no part has a backfill, or a call without a date. */

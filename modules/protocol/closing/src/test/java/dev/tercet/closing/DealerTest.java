@@ -61,6 +61,22 @@ class DealerTest {
         }
     }
 
+    @Test
+    void roundsAreLargeOnlyWithLargeHeapsAndFromFormat11() {
+        Edges records = new Edges(0);
+        IntStream.range(0, 500).forEach(i -> records.add(1_000_001, 1_000_002 + i));
+        int part = grouping.groupOf(1_000_001);
+        List<byte[]> large = deal(0, 5, codec.encode(records), WITHIN_A, part);
+        List<byte[]> small = deal(1, 5, fromSmallHeap(records), WITHIN_A, part);
+
+        assertThat(new Shares(large, grouping, 0, 11).allowsLargeRounds()).isTrue();
+        assertThat(List.of(
+                        new Shares(large, grouping, 0, 10),
+                        new Shares(small, grouping, 0, 11),
+                        new Shares(List.of(large.getFirst(), small.getFirst()), grouping, 0, 11)))
+                .noneMatch(Shares::allowsLargeRounds);
+    }
+
     /** Two lanes bring one subscriber's records, so one part has them all. */
     @Test
     void allPartsTakeAsManyPassesAsTheBusiestNeedsAndEachRecordIsInOne() {
