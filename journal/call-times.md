@@ -25,3 +25,17 @@ A list of formats would need one for each combination of date, clock and zone. S
 **A wrong guess.** We took any 10, 13, 16 or 19 digits for a time since 1970. But `01082027100500` is 8 January 2027, and was read without a word as a moment in 2004. Such dates are now tried first, and digits with a leading 0 are never a time since 1970.
 
 Parquet's timestamps in UTC, local ones, INT96 and dates were tried once, on files that PyArrow wrote. Avro's local timestamps and dates were not tried.
+
+## A day from a far site
+
+A user's 62,544 calls of one day took 42 s at the farthest site, since each of their 1,440 minutes was a batch. The Java producer has since sent 64 small batches at a time. But the Python client sends one at a time, and each waits for its second site.
+
+Sending side by side from Python would have ended its promise that the first so many rows are saved. A batch from Kafka [could already have several dates](kafka-offsets.md), so now any batch can (`runs=true`), and nothing new is stored. A cluster of an older format refuses that, and the client then sends by the minute.
+
+| Five nodes on four cores, with the reference links | Seconds |
+|---|--:|
+| Python, by the minute | 11.2 for one hour's calls, so about 270 for the day |
+| Python, with runs | **1.5, 1.6, 0.6** |
+| `tercet ingest`, with its own start | 7.7, 7.2 |
+
+The dates of all 54,537 edges of one such day were compared with the frame, and were right. The command still sends a batch for each minute. `bin/time-calls` now times both.
