@@ -197,13 +197,8 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     private void start(Daemon node, int warmUpS) throws IOException {
         Sizing sizing = sizing();
         long budgetMb = options.memoryMb() > 0 ? options.memoryMb() : sizing.budgetMb();
-        List<String> flags = new ArrayList<>(
-                sizing.nodeFlags(budgetMb, layout.topology().leastHeapMb(node.name()), Daemon.overrides()));
-        if (warmUpS > 0) {
-            // Otherwise the collector would touch this memory for the first time under load, while the node stands
-            // still.
-            flags.add("-XX:+AlwaysPreTouch");
-        }
+        List<String> flags = new ArrayList<>(sizing.nodeFlags(
+                budgetMb, layout.topology().leastHeapMb(node.name()), warmUpS > 0, Daemon.overrides()));
         flags.add("-Djdk.net.hosts.file=" + folder.hosts(node.name()));
         List<String> arguments = Stream.of(
                         "node",

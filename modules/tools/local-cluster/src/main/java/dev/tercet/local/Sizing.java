@@ -72,15 +72,20 @@ record Sizing(int cores, long machineMb, int nodes) {
         return Math.max(256, shareMb() / 2);
     }
 
-    /** @param overrides the user's own flags. If they size the heap, its generations are sized to suit. */
-    List<String> nodeFlags(long budgetMb, long leastHeapMb, List<String> overrides) {
+    /**
+     * Memory that is touched for the first time is dear, in a virtual machine most of all. So a node keeps to a small part
+     * of its heap, unless it warms up and has the time to touch all of it. It then collects for under half as long.
+     *
+     * @param overrides the user's own flags. If they size the heap, its generations are sized to suit.
+     */
+    List<String> nodeFlags(long budgetMb, long leastHeapMb, boolean warmsUp, List<String> overrides) {
         long heapMb = heapMbIn(overrides)
                 .orElse(Math.max(Topology.heapOptionMb(leastHeapMb), Math.clamp(shareMb() * 3 / 10, 512L, 4096L)));
         List<String> flags = new ArrayList<>(List.of(
-                "-Xms" + heapMb / 2 + "m",
+                "-Xms" + (warmsUp ? heapMb : heapMb / 2) + "m",
                 "-Xmx" + heapMb + "m",
-                // Memory that is touched for the first time is dear, in a virtual machine most of all.
-                "-XX:MaxNewSize=" + Math.min(heapMb / 3, 512) + "m",
+                "-XX:" + (warmsUp ? "+" : "-") + "AlwaysPreTouch",
+                "-XX:MaxNewSize=" + Math.min(heapMb / 3, warmsUp ? 1024 : 512) + "m",
                 "-XX:+UseTransparentHugePages",
                 // Otherwise, loading the libraries would cause several full collections.
                 "-XX:MetaspaceSize=160m",
