@@ -18,20 +18,22 @@ final class Selection {
         int[] places = new int[entries.size()];
         Entries others = new Entries();
         int count = 0;
-        int place = entries.size() == 0 ? 0 : candidates.rowStart(0, entries.key(0));
-        for (int i = 0; i < entries.size(); i++) {
-            long key = entries.key(i);
-            long neighbour = entries.neighbour(i);
-            while (place < candidates.size()
-                    && 2 * (candidates.key(place) - key) + (candidates.neighbour(place) - neighbour >> 63) < 0) {
-                place++;
-            }
-            if (place < candidates.size() && candidates.key(place) == key && candidates.neighbour(place) == neighbour) {
-                places[count++] = place++;
+        int next = 0;
+        // Whether a candidate is skipped cannot be predicted, so only an entry that is no candidate takes a branch.
+        for (int place = entries.size() == 0 ? 0 : candidates.rowStart(0, entries.key(0));
+                next < entries.size() && place < candidates.size(); ) {
+            long ahead = 2 * (candidates.key(place) - entries.key(next))
+                    + Long.signum(candidates.neighbour(place) - entries.neighbour(next));
+            if (ahead > 0) {
+                others.add(entries.key(next), entries.neighbour(next++));
             } else {
-                others.add(key, neighbour);
+                int isSame = (int) (ahead >> 63) + 1;
+                places[count] = place++;
+                count += isSame;
+                next += isSame;
             }
         }
+        others.addAll(entries, next, entries.size());
         writePlaces(out.varint(count), places, count);
         out.varint(others.size())
                 .list(others.keys.values, 0, others.size())

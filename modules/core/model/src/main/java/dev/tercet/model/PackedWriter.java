@@ -48,7 +48,7 @@ public final class PackedWriter {
 
     /** The bytes that {@link #fixed} needs for it. */
     public static int widthOf(long value) {
-        return (Long.SIZE - Long.numberOfLeadingZeros(value) + 7) / 8;
+        return Long.SIZE + 7 - Long.numberOfLeadingZeros(value) >>> 3;
     }
 
     public PackedWriter append(PackedWriter other) {
