@@ -9,7 +9,7 @@ MEASURING = "(the measuring itself)"
 # those that call it.
 STAGES = {
     MEASURING: r"^\[cost-agent|CountedNetwork\.(bytesOf|nameOf|sortByCause)|cost/Traffic|feed/FeedReader",
-    "compiler": r"^\[C\d Compiler",
+    "compiler": r"^\[C\d Compiler|CompileBroker::",
     "collector": r"^\[(GC Thread|G1 |VM Thread)",
     "rewriting, packing": r"graph/(Rewrite|ShardWriter|LayerFile|EditedRows\.pack)|store/(Rewriter|Packing|LayerFolder)",
     "storing twins, scrubs": r"store/(Storer|Mirror|RunningSums|FileCopy|\w*Comparer|Mender)|Scrub",
@@ -28,8 +28,8 @@ STAGES = {
     "tally: committing": r"tally/(Table|Shard)\.(lambda\$)?commit|writeAndCommit\$",
     "questions": r"tally/(Lookup|Walk)|tercet/query/",
     "tally: the rest": r"tercet/tally/",
-    "HTTP, parsing": r"tercet/http/|jetty|model/EdgeCodec|ingest/(BatchSample|Scales)",
     "feeds, dealing": r"tercet/feed/|closing/Dealer",
+    "HTTP, parsing": r"tercet/http/|jetty|model/EdgeCodec|ingest/(BatchSample|Scales)",
     "files: writes, syncs": r"jvm/FileDisk",
     "ZooKeeper": r"zookeeper",
     "lanes, BookKeeper": r"bookkeeper|[Bb]ookie|tercet/(log|ingest)/",

@@ -21,8 +21,9 @@ from stages import samples_by_stage  # noqa: E402
 
 ACROSS = {
     "kernel": r"_\[k\]|entry_SYSCALL|asm_exc_", "faults": r"page_fault", "tls": r"Ssl|ssl|crypto", "crc": r"CRC|[cC]rc32|Checksum",
-    "unmap": r"munmap|madvise", "handshake": r"closeScope|Handshake", "deopt": r"Deoptimiz|uncommon_trap", "sync": r"fsync|fdatasync|force0",
-    "futex": r"futex|pthread_cond|Unsafe\.(un)?park", "slowalloc": r"OptoRuntime::new_|Runtime1::new_", "malloc": r"malloc|Unsafe_(Set|Allocate|Free)Memory",
+    "unmap": r"munmap|madvise", "deopt": r"Deoptimiz|uncommon_trap", "sync": r"fsync|fdatasync|force0",
+    "futex": r"futex|pthread_cond|Unsafe\.(un)?park", "slowalloc": r"OptoRuntime::new_|Runtime1::new_",
+    "malloc": r"malloc|Unsafe_(Set|Allocate|Free)Memory",
     "sort": r"[sS]ort", "stubs": r"[iv]table stub", "copy": r"arraycopy|memmove|memcpy",
 }
 
@@ -33,17 +34,17 @@ def machine() -> Counter[str]:
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             words = (process / "cmdline").read_text().split("\0")
-            if kind := next((f"[{word[-12:]}]" for word in words if word in ("node", "load") or word.endswith("Emulator") or word == "wan"), None):
-                ticks[kind] += sum(map(int, (process / "stat").read_text().split(")")[-1].split()[11:13]))
-            elif words[0].endswith("java"):
-                ticks["[other java]"] += sum(map(int, (process / "stat").read_text().split(")")[-1].split()[11:13]))
+            if words[0].endswith("java"):
+                kind = next((word.split(".")[-1] for word in words if word in ("node", "load") or word.endswith("Emulator")), "java")
+                ticks[f"[{kind}]"] += sum(map(int, (process / "stat").read_text().split(")")[-1].split()[11:13]))
     return ticks
 
 
 def counters(url: str) -> Counter[str]:
+    """In thousandths."""
     with urllib.request.urlopen(f"{url}/metrics", timeout=10) as reply:
         lines = [line.rsplit(" ", 1) for line in reply.read().decode().splitlines() if re.match(r"tercet_\w+_total", line)]
-    return Counter({name.removeprefix("tercet_").replace('"', "").replace("_total", ""): float(value) for name, value in lines})  # type: ignore[misc]
+    return Counter({re.sub('^tercet_|"|_total', "", name): round(1000 * float(value)) for name, value in lines})
 
 
 def shares(counts: Counter[str], whole: float, most: int) -> str:
@@ -75,12 +76,13 @@ def main() -> None:
         print(shares(samples_by_stage(lines), whole, 26).replace(", ", "+"))
         for node, before, after in zip(nodes, readings[0][1], readings[1][1]):
             stages = {name[21:25]: value for name, value in (after - before).items() if name.startswith("leader_seconds")}
-            print(node["name"][:2] + node["name"][-1], *(f"{name}{100 * value / span_s:.0f}" for name, value in stages.items() if value > span_s / 50))
+            print(node["name"], *(f"{name}{millis / 10 / span_s:.0f}" for name, millis in stages.items() if millis > 20 * span_s))
         print(*(f"{name} {ticks / 100 / span_s:.1f}" for name, ticks in (readings[1][0] - readings[0][0]).items()))
     elif view == "own":
         for stack, count in stacks:
             frames = stack.split(";")
-            found[short(next((frame for frame in reversed(frames) if "dev/tercet" in frame), re.sub(r"[-\d]* tid.*", "", frames[0])))] += count
+            thread = re.sub(r"[-\d]* tid.*", "", frames[0])
+            found[short(next((frame for frame in reversed(frames) if "dev/tercet" in frame), thread))] += count
         print(shares(found, whole, 66))
     else:
         for stack, count in stacks:
@@ -88,7 +90,7 @@ def main() -> None:
         print(shares(found, whole, 44))
         print(shares(Counter({name: sum(n for stack, n in stacks if re.search(rule, stack)) for name, rule in ACROSS.items()}), whole, 20))
         risen = sum((after - before for before, after in zip(readings[0][1], readings[1][1])), Counter[str]())
-        print(*(f"{name[:22]} {value:.0f}" for name, value in risen.items() if re.search("rac|trial|stand|trac|hando|rewind", name)))
+        print(*(f"{name[:22]} {value // 1000}" for name, value in risen.items() if re.search("rac|trial|stand|trac|hando|rewind", name)))
     row = next((line for line in report if "answers" in line), "").split("; ")
     print(*(cell for cell in row if re.search("M/s|µs|cores|p99|oldest|refusals|copies|answers", cell)), sep=";")
     print(report[-1])
