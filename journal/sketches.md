@@ -42,7 +42,7 @@ The credit log takes each epoch from whichever comes first, and compares the sec
 
 **Our first version let one slow site throttle the whole cluster.** The shadow waited until the duty had lost 5 s. But admission slows ingest down at about 3.5 s, so that hardly happened. While both sites computed, the faster had simply taken over.
 
-Now a shadow with time and cache to spare makes a *trial* (`closing.Relief`). It computes for 6 s if the home has been busy for four fifths of the time, and its own duty for less than half as much. If it [outruns](late-sites.md) the home, it goes on. If not, the next trial waits for 30 s, and then up to 4 minutes.
+Now a shadow with time, processors and cache to spare makes a *trial* (`closing.Relief`). It computes for 6 s if the home has been busy for four fifths of the time, and its own duty for less than half as much. If it [outruns](late-sites.md) the home, it goes on. If not, the next trial waits for 30 s, and then up to 4 minutes.
 It keeps copying credits meanwhile, so a failed trial costs T nothing. Only the first part decides, and the others follow it.
 
 These are single runs in the simulation, with three sites of three nodes and 6,000 records/s, half of them new. The limits for standing by were lifted or closed. Racing twins were added between the second column and the third, and took the first from 3.5 to 2.5 s in its first row.

@@ -1,0 +1,89 @@
+# What a record costs at the peak
+
+## The problem
+
+The peak of `young` was 1.24 times that of `3cb1708c`, and the goal is 1.7. At 2M records/s ten nodes were to use 0.55 times the cores, and half the fixed cost. **All three goals are missed.** This page has the budget, what was gained, and why no large item is left.
+
+## Where it goes
+
+This is `af4f4d58` on 32 EPYC cores, from the 8th to the 26th second of `young`, and the 16th to the 32nd of `paced` ([the script](../experiments/record-cost/README.md)). Each column is one run, and its answers were right.
+
+**The peak is bound by processors.** The nodes took 23 of the 32 cores, the driver 4 and the links' emulator 0.5, and 3.3 were idle. Oslo's team was never idle, while the others were for 27% to 41% of their time.
+Oslo's leaders computed for 45%, exchanged for 21%, applied for 17%, waited for credits for 10%, and logged for 8%.
+
+| Thousandths of the nodes' time | At the peak, 5.8 µs a record | At 2M/s, 6.1 µs |
+|---|--:|--:|
+| Applying, at both sites | 119 | 102 |
+| Compiler | 73 | 90 |
+| Network | 72 | 95 |
+| Lanes, BookKeeper | 70 | 86 |
+| HTTP, and packing and unpacking batches | 70 | 41 |
+| Feeds, dealing, and the logs' files | 68 | 50 |
+| Tallies | 67 | 66 |
+| Credits | 64 | 62 |
+| Sketches, at both sites | 59 | 51 |
+| Collector | 57 | 19 |
+| Intersecting | 56 | 53 |
+| Lookups | 54 | 50 |
+| Shipping rows | 33 | 25 |
+| Wake-ups, timers | 30 | 55 |
+| ZooKeeper | 14 | 42 |
+| The rest | 94 | 113 |
+
+Across those rows, in another run at the peak, the kernel had 134, sorting 94, prefetching 65, copying 57, zeroing and slow allocation 48, and checksums 5. A local cluster has no TLS.
+Later runs on a busier host had 110 to 130 in code that the optimising compiler had not reached, including what that code asks of the kernel.
+
+**The limit** is [0.45 µs](pass-speed.md), for one copy of the graph and no cluster. No row has over an eighth, and no method over a thirtieth. So 1.7 times, which needs about 3.9 µs, would take a third off every row.
+
+A record also leaves about 2 kB of garbage, in some seventy places. A sort of 300,000 entries takes 52 ns for each where one of 30,000 takes 28, which shows what fresh memory costs.
+
+## What was merged
+
+The single parts ran on a very busy machine with Xeon cores, side by side. On 32 cores one node of each site had the change and its twin had not, and a second run swapped them, since the host took 1 and 7 cores in those runs. Their answers were not checked.
+
+| Change | Measured | Before | After |
+|---|---|--:|--:|
+| Entries are sorted by one word each, and then move once | ns an entry, for 2,000, 30,000 and 300,000 | 37, 45, 80 | **25, 28, 52** |
+| A delta's slots lie in the order of their keys, and a short row takes its entries one by one | ns to apply an entry, if an epoch touches a quarter of the rows | 220 | **200** |
+| | The same, if it touches a thousandth | 212 | 236, **which is worse**; 248 to 257 against 236 in another run |
+| | Finding slots on 32 cores, as a share of the same node's tallies; the mean of six pairs | 0.52 | **0.41** |
+| A local node that warms up uses its whole heap, with twice the young generation | The collector's samples, in two pairs | 122, 116 | **46, 50** |
+| A shadow [makes no trial](sketches.md#when-the-home-is-slow) while its processors are over 70% busy | Not timed. One trial filled a third of the first profile, and trials cost 1% to 2% of a run by our reasoning | | |
+| Fewer copies | Not timed by themselves. They were about a fifth of the garbage | | |
+
+The last row has these parts. The change log is decoded in place, into memory that is used again, and its checksums are computed only for those who ask. Its last eight epochs stay in memory, if they take under a 128th of the heap.
+Shards are encoded side by side, large payloads are written from their own arrays, and a dealer takes records in blocks.
+
+Slots in order pile up if the keys fill only a stretch of a shard, as those of a sweep do. A delta notices that by the length of its searches, and scatters its slots as before. So under retention they gain nothing.
+The heap's change does nothing for a real node, which always had its whole heap.
+
+## What failed
+
+| Guess | What happened |
+|---|---|
+| "A row that moves should go to the end of the block, so that rows stay in order" | 239 ns against 221, and an eighth more memory. The list of vacant places stays |
+| "Rows that grow in small steps never get huge pages" | True, but giving them some gained 2% alone, and 5% within the noise on 32 cores. It is a patch |
+| Fetching one line of slots and not two; fetching the next vacant place; fewer sizes of rows | 171, 176 and 166 ns against 173, on one core at once. The last takes 5% more memory |
+| Sorting a long list in pieces that fit the cache | 55 ns against 52 for 300,000 entries, and 57 against 69 for twice as many |
+| "The optimising compiler wastes its time on lukewarm code" | With five times the thresholds it took 380 samples fewer, and the slower code 320 more |
+| "Code that is compiled without traps is not compiled twice" | That saved about 290 samples, and the graph and the tally took about 420 more |
+| The parallel collector | 521 and 217 samples, against 248 and 224 |
+| Tenuring at once, and later marking | 248 and 138, against 104 and 127 |
+| Two threads for the collector; regions of 32 MB | 166 and 149 against 268 and 162; 168 and 189 against 238 and 173. Both are near the noise, and the first lengthens pauses |
+
+The compiler's two rows are single runs of three nodes on four cores, against a third node as a control.
+
+## The fixed cost
+
+Nothing was changed. A new profile of ten nodes at 5,000 records/s is as flat as [the last](hand-offs.md). Without the compiler, lanes and BookKeeper have 19%, the network 19% and ZooKeeper 11%.
+The largest single things that could go are the tunnels' acknowledgements, the choice of routes, the opening of a log's file for each write, and the watch for stalls. Each has 1% to 1.5%.
+
+## What stands in the way
+
+These gains are reasoned from the table.
+
+1. **Ten JVMs compile the same code, and are not done when a run of 40 s ends.** The compiler and the code that waits for it are up to a fifth of `young`. A real node pays that once. The warm-up has no ledgers, voters or tunnels, and cannot reach the long tail of lukewarm methods.
+2. **The shadow applies, traces and logs every change,** which is about an eighth. It could only store, but a death would then wait for a waking.
+3. **The busiest team's serial steps** leave a tenth of the machine idle. Splitting and summing credits take one thread, and so does dealing to the strands. The next epoch could begin while the credits are summed.
+4. **Both sites sort all records for a sketch.** If the home named the new ones in the order of the shares, the shadow would sort half as many, and the home none. That is 1% to 2%.
+5. **The driver takes a tenth of the machine,** partly to send refused batches again. It does so for every build, so it hardly changes a ratio.
