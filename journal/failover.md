@@ -90,8 +90,20 @@ The p99 was 0.98 s when calm, 1.78 and 1.81 s across two kills, and 1.54 and 1.7
 
 **The refusals at a node's return were the driver's.** It chose a node at random, also one that was starting, and that rightly says `not_ready`. Our clients stay with a node that works, and the manual tells a load balancer to go by `/readyz`. The driver now does so too, once a node has failed to answer.
 
+## The clients
+
+A client needed 4 s to leave a node that had lost power: a second until it probed `/livez`, and three for that probe. It now probes after 0.35 s. If that is unanswered for 0.5 s, it probes the next two nodes, and leaves as soon as one of them answers. Python's times are 0.4 s each.
+
+| Other option | Why not |
+|---|---|
+| A shorter timeout for the probe | On a full uplink, or in the client's own pause, every node would look dead, and each resend would fill the link further |
+| Send a second copy of every slow request | Batches that a lane is holding back, and questions that wait for T, would double the load just when it is highest |
+
+A change still waits for the whole 4 s, since leaving it puts it in doubt.
+
+**The 21 unanswered questions at the real size were the driver's.** It asked a random node once. It now asks a second if the first is silent or not ready, as the clients do, and the time of both counts. So its figure for unanswered questions cannot be compared with earlier ones.
+
 ## What stands in the way
 
-- If ZooKeeper's leader loses power, its followers wait 2 s before they vote, and T and every takeover wait for that. The verdict could start the vote, but a wrong one would then cost an election.
-- A client needs 4 s to leave a node that has lost power, so the batches that it sent there miss the goal. It could send a named batch to a second node after a second.
+- If ZooKeeper's leader loses power, its followers wait 2 s before they vote, and T and every takeover wait for that. The verdict could start the vote, but only the leader's neighbours have it, and a wrong one would cost an election. The voters' own probes know after 1.2 to 1.5 s, and need another round to learn that no detour is left, so they would gain nothing. This was reasoned, and nothing was built.
 - A partner's bookie whose disk is slow, on a machine that is not, is left only after 1.5 to 2.5 s, since a lane cannot tell it from a lossy link.

@@ -43,6 +43,14 @@ A broker, three sites of one node and the source shared four cores. The time is 
 
 So a backlog is read more slowly. The likely cause for one partition is its one lane, whose share of the site's configured rate was 200,000 records/s. That was not tested.
 
+**Measured again later,** with the same backlog in one partition, on four crowded cores. The builds did not take turns, and each one's first run, which filled the graph, is left out. The source's start took 3 to 4.7 s of each figure.
+
+| `3cb1708c` | `9b17bb20` | `9b17bb20`, 12 partitions |
+|---|---|---|
+| 7.3, 7.8, 8.6 | 9.2, 8.3, 7.4, 9.1 | 7.2, 7.5 |
+
+The factor of two did not show again, and nothing was refused. After the start, one partition is read at about 410,000 messages a second against 500,000, in an even run of one batch at a time. A second batch in flight might close that gap, but needs ranges that may arrive in any order.
+
 Two sources then shared 600,000 messages in 12 partitions, on three sites of two nodes. Each of 60 numbers was erased once its last call was counted. Meanwhile sources were killed, each node of their site was killed, the site was cut off, and a source was paused for 25 s with batches in flight. At last all nodes and sources were killed, and the group was deleted. The count was exact, and no erased number came back.
 
 Real processes also went through an upgrade from a source of format 10 that was killed, a broker's loss of a partition's end, a reset, and a move to another site while the first was cut off.

@@ -22,7 +22,10 @@ It counts records and not time, so it needs no estimate of the site's speed. A s
 
 The 15 minutes are a judgement. A site that stores three quarters of the load gets through a busy hour without a refusal, and an operator has that long to mend a disk.
 
-**Measured only on a model of the site,** in `SecondSitePaceTest`. At a tenth, a half and nine tenths of the load, the site catches up within four times its work, and the lanes meanwhile keep 60% to 70% of its rate. No whole cluster has been run for long enough to reach the brake.
+**Measured only on a model of the site,** in `SecondSitePaceTest`. At a tenth, a half and nine tenths of the load, the site catches up within four times its work, and the lanes meanwhile keep 60% to 70% of its rate.
+
+**A whole simulated cluster** was run once with the times cut to a fifteenth, and one site's writes four times as slow. The brake came on at a loss of 60 s, as it should. But the site was 95 s behind by then, which showed a hole: a look at which the site had not moved counted for nothing, while its next step counted in full.
+A site that stored in lurches, as one does between rewrites, thus never lost ground. In the model it was 90 minutes behind after three hours, with no brake. Pauses of under five minutes now count. That run did not show the catching up, since the other sites became overloaded too.
 
 **What is left.** Both bugs' tests still fail, by the limit above. A site that stays too slow falls behind again as soon as the brake is off, so it is current only now and then.
 

@@ -24,7 +24,7 @@ final class SecondSitePace {
     private final TreeMap<Long, Long> recordsByStamp = new TreeMap<>();
 
     private Look last;
-    private long movedMillis;
+    private Look moved;
     private long lostMillis;
     private double passedPerS;
     private boolean applies;
@@ -34,7 +34,7 @@ final class SecondSitePace {
         this.tuning = tuning;
         tokens = new TokenBucket(tuning.periodMillis, tuning.periodMillis);
         last = new Look(nowMillis, watermark, archived, 0);
-        movedMillis = nowMillis;
+        moved = last;
         recordsByStamp.put(watermark, 0L);
     }
 
@@ -46,12 +46,14 @@ final class SecondSitePace {
         recordsByStamp.put(watermark, records);
         Look look = new Look(nowMillis, watermark, archived, passedThrough(archived));
         if (archived > last.archived) {
-            movedMillis = nowMillis;
-            lostMillis = Math.max(0, lostMillis + (watermark - last.watermark) - (archived - last.archived));
+            // A site that moves in lurches loses ground between them. One that had stopped was not too slow.
+            Look since = nowMillis - moved.atMillis < tuning.secondSiteStillMillis ? moved : last;
+            lostMillis = Math.max(0, lostMillis + (watermark - since.watermark) - (archived - since.archived));
+            moved = look;
         }
         passedPerS = (passedPerS + 1_000 * (look.passed - last.passed) / (nowMillis - last.atMillis)) / 2;
         boolean isBehind = watermark - archived > tuning.secondSiteLookMillis;
-        boolean moves = nowMillis - movedMillis < tuning.secondSiteStillMillis;
+        boolean moves = nowMillis - moved.atMillis < tuning.secondSiteStillMillis;
         lostMillis = isBehind ? lostMillis : 0;
         // Of the epochs before this node's start, it is not known how many records they had.
         applies = isBehind

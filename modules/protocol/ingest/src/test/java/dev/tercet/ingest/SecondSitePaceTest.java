@@ -51,6 +51,17 @@ class SecondSitePaceTest {
     }
 
     @Test
+    void alsoIfItStandsStillForMinutesBetweenItsSteps() {
+        long mostBehindS = 0;
+        for (int step = 0; step < 60; step++) {
+            run(2 * MINUTE_S, 0);
+            run(MINUTE_S, 1_500);
+            mostBehindS = Math.max(mostBehindS, backlog.size());
+        }
+        assertThat(mostBehindS).isLessThan(40 * MINUTE_S);
+    }
+
+    @Test
     void nothingIsRefusedForASiteThatFallsBehindInABusyHour() {
         run(60 * MINUTE_S, 800);
         assertThat(refused).isZero();
