@@ -39,13 +39,13 @@ A record also leaves about 2 kB of garbage, in some seventy places. A sort of 30
 
 ## What was merged
 
-The single parts ran on a very busy machine with Xeon cores, side by side. On 32 cores one node of each site had the change and its twin had not, and a second run swapped them, since the host took 1 and 7 cores in those runs. Their answers were not checked.
+The single parts ran on a very busy machine with Xeon cores, side by side. Applying was timed in pairs on one core, and its later build also has the faster lists of `be2d766d`. On 32 cores one node of each site had the change and its twin had not, and a second run swapped them, since the host took 1 and 7 cores in those runs. Their answers were not checked.
 
 | Change | Measured | Before | After |
 |---|---|--:|--:|
 | Entries are sorted by one word each, and then move once | ns an entry, for 2,000, 30,000 and 300,000 | 37, 45, 80 | **25, 28, 52** |
-| A delta's slots lie in the order of their keys, and a short row takes its entries one by one | ns to apply an entry, if an epoch touches a quarter of the rows | 220 | **200** |
-| | The same, if it touches a thousandth | 212 | 236, **which is worse**; 248 to 257 against 236 in another run |
+| A delta's slots lie in the order of their keys, and a short row takes its entries one by one | ns to apply an entry, if an epoch touches a quarter of the rows | 197, 200 | **167, 179** |
+| | The same, if it touches a thousandth | 177, 181 | 185, 189, **which is worse** |
 | | Finding slots on 32 cores, as a share of the same node's tallies; the mean of six pairs | 0.52 | **0.41** |
 | A local node that warms up uses its whole heap, with twice the young generation | The collector's samples, in two pairs | 122, 116 | **46, 50** |
 | A shadow [makes no trial](sketches.md#when-the-home-is-slow) while its processors are over 70% busy | Not timed. One trial filled a third of the first profile, and trials cost 1% to 2% of a run by our reasoning | | |
@@ -82,7 +82,7 @@ The largest single things that could go are the tunnels' acknowledgements, the c
 
 These gains are reasoned from the table.
 
-1. **Ten JVMs compile the same code, and are not done when a run of 40 s ends.** The compiler and the code that waits for it are up to a fifth of `young`. A real node pays that once. The warm-up has no ledgers, voters or tunnels, and cannot reach the long tail of lukewarm methods.
+1. **Ten JVMs compile the same code, and are not done when a run of 40 s ends.** The compiler and the code that waits for it are up to a fifth of `young`. A real node pays that once. The warm-up has no ledgers, voters or tunnels, and cannot reach the long tail of lukewarm methods. After it a node compiled about 950 more, and none of them was a hundredth of that code.
 2. **The shadow applies, traces and logs every change,** which is about an eighth. It could only store, but a death would then wait for a waking.
 3. **The busiest team's serial steps** leave a tenth of the machine idle. Splitting and summing credits take one thread, and so does dealing to the strands. The next epoch could begin while the credits are summed.
 4. **Both sites sort all records for a sketch.** If the home named the new ones in the order of the shares, the shadow would sort half as many, and the home none. That is 1% to 2%.

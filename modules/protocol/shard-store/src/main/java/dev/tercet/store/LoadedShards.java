@@ -221,7 +221,7 @@ final class LoadedShards implements AutoCloseable {
             scheduler.offload(() -> {
                 apply(changes, applied);
                 if (changes.stream().mapToLong(Changes::size).sum() > room) {
-                    kept.replaceAll(Changes::packed);
+                    workers.forEach(kept.size(), i -> kept.set(i, changes.get(i).packed()));
                 }
             });
         } finally {
