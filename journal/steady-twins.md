@@ -38,6 +38,8 @@ The old rule took a leader's share of time for the machine's. But at a large sit
 `jvm.ProcessorLoad` reads the kernel's counts for the processors that the process may use. So many nodes on one machine see that they share it. A container's quota shows in the process's own share, and the greater of the two counts.
 We did not use the disk's share of busy time: a bookie's syncs keep a slow disk busy without any race.
 
+An overload used to be missed while twins raced. A spell holds one or two of a leader's reports, and we took the less busy twin of each spell, which read 80% when both were saturated. `Leeway` compares their means.
+
 A leader's kept messages may now take up to 16 MB on a large heap. By arithmetic, 4 MB last about a second at 6M/s, and a twin may trail by 1.5 s.
 
 **The default number of parts stays.** With one part for each pair, every machine computes once the twins stay. Twice as many parts would halve a leader's work, but each race would then take another leader's cache, and messages would be four times as many.
@@ -88,4 +90,3 @@ It also bars the way back when only the second, unused result was wrong, since n
 - None of this has run at the real size yet.
 - A cold twin still needs its cache filled, and sits out meanwhile.
 - Both twins rewrite the same shard at the same time, so a race does not hide that. One such part at Madrid took twice as long as its neighbours.
-- The end of a race for an overworked team beside other leaders has no test of its own. In the simulation, a saturated team's median leader works for about 40% of its time, which is too near the threshold.
