@@ -167,6 +167,11 @@ So at 2M/s the typical epoch takes twice the limit, and the slowest 1% six times
 | A lane's seal | 9% | 3% |
 | A part with more records | 1% | 0% |
 
+## With steady twins, reads ahead of the epochs and lanes that stay
+
+**Once twins stay warm and race under load, rows are read before their epoch, and lanes leave only a machine that holds them up, is the p99 near 1.6 s at 2M/s? Are 6M/s all taken, also through a loss of power and a lost disk?**
+A site of 24 machines, caches on real disks, and a lost disk of 17 GB exist only on the rented machines, so it takes the same 120.
+
 ## What stands in the way now
 
 The machines are five sixths idle at the peak, so this is still a matter of how they coordinate. These are in the order of their likely gain. The figures are measured, and the cures are guesses.
