@@ -285,7 +285,7 @@ public final class PartStore implements AutoCloseable {
             replica.shards.stage(replica.shards.all(), changes);
             return true;
         });
-        if (changes.stream().anyMatch(Changes::isMove)) {
+        if (changes.stream().anyMatch(some -> some.isMove() && !some.isOfAges())) {
             node.platform.counters().increment(Counter.HUB_CHANGES);
         }
     }
