@@ -23,7 +23,7 @@ The disk is idle for five sixths of the time, though. So the reads have to happe
 ## What was built
 
 **`store.Warmer` fills the half pages** on half of the threads, after a start, a rewrite or a growth of the cache. It reads and copies without the shards' lock, and takes that only to put 512 copies in place. If not all pages fit, it leaves an eighth of the room to those that lookups come to.
-A shard now assumes that half pages pay until its records say otherwise, and departures have no say, since they alone would have emptied the cache of a quiet cluster. A twin that follows keeps its half pages unless its node computes something else.
+A shard now assumes that half pages pay until its records say otherwise, and departures have no say, since they alone would have emptied the cache of a quiet cluster. A twin that follows keeps its half pages unless its node computes something else. It fills them only while processors are spare, and no replica does during a replay.
 
 **`closing.Scout` reads for the next second's epochs,** whenever no other task wants the shards. It gives way after each piece, of 128 rows or 512 records.
 

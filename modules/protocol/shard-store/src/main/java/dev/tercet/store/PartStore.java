@@ -251,7 +251,7 @@ public final class PartStore implements AutoCloseable {
                 && opened.standingBySinceMillis == Long.MAX_VALUE
                 && opened.shards.cacheBytes() < opened.files.bytes()
                 && opened.shards.wholePageBytes() >= node.tuning.leastScoutedCacheBytes
-                && scheduler.processorLoad() < node.tuning.mostScoutedLoad;
+                && scheduler.processorLoad() < node.tuning.mostEarlyLoad;
     }
 
     /** Returns when no task is using the shards, or waiting for them. */

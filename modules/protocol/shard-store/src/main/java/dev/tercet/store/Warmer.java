@@ -30,9 +30,17 @@ final class Warmer {
 
     /** Does not wait. */
     void review() {
-        if (tasks == 0 && replica.shards.hasHalfPages()) {
+        if (tasks == 0 && isWelcome()) {
             addTask();
         }
+    }
+
+    /** A replay needs all threads, and so may a follower that is catching up, which looks nothing up meanwhile. */
+    private boolean isWelcome() {
+        return replica.shards.hasHalfPages()
+                && replica.isWhole()
+                && (replica.followingSinceMillis == Long.MAX_VALUE
+                        || scheduler.processorLoad() < node.tuning.mostEarlyLoad);
     }
 
     private void addTask() {
@@ -55,6 +63,9 @@ final class Warmer {
 
     /** Its file is in use from then on. */
     private Optional<Job> next() {
+        if (!isWelcome()) {
+            return Optional.empty();
+        }
         for (LoadedShard loaded : replica.shards.all()) {
             Optional<Halving> halving = loaded.spilled == null && !loaded.file.isDamaged
                     ? loaded.shard.nextHalving(node.tuning.halvedPages)

@@ -100,8 +100,8 @@ public final class StoreTuning extends DerivedSection {
     /** With less room for whole pages, most would be evicted before their turn. */
     public final long leastScoutedCacheBytes = shrink(32 << 20, 16 << 10);
 
-    /** Reading early looks each record up twice, so it ends when the processors are busy for this share of their time. */
-    public final double mostScoutedLoad = 0.75;
+    /** Beyond this load of the processors, no record is looked up twice to read early, and no follower fills half pages. */
+    public final double mostEarlyLoad = 0.75;
 
     /** A call to a team mate costs about as much as reading this many rows. */
     public final int leastHintedRows = shrink(8, 1);
