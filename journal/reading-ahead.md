@@ -54,8 +54,6 @@ An earlier turn, while the machine was busier, had 194, 36 and 12 ms for the rec
 Two threads fill its 1.7 GB in 5 to 8 s, so a real part should take 25 to 40 s. Its step without early reads costs about what the real one did, which is our evidence for the cause.
 Passing a page's dates once, and not once for each row, took the step's last stage from 8 to 12 ms down to 6 to 8.
 
-CLUSTER
-
 ## Other options
 
 | Option | Why not |
