@@ -24,11 +24,26 @@ Only the last was built, so the reasons against the others are not measured.
 - **Links** go by the bytes that nodes have sent, against the configuration's `mbit_s`.
 - **Disk and memory** (`engine.Supplies`) go by the lowest level in each third of up to three days. Rewrites take room and give it back, and a move takes it once, so the level must fall twice, and the smaller fall counts.
 
-An epoch's price hardly depends on its records, so a light load makes the estimate too low. Under a fifth of the capacity it is therefore given as "at least".
+An epoch's price hardly depends on its records, so a light load makes the estimate too low. While the leaders are busy for under a fifth of their time, it is therefore given as "at least".
+
+## Measured
+
+Three sites of one node shared four cores with the driver, on a busy machine. `settled` had 100,000 subscribers. Each load began further on in its stream, so nearly all its records may have been repeats. After a minute of overload and half a minute of rest, each rate ran once for 42 s, in this order.
+
+| Offered, records/s | Estimate | Against the peak |
+|---|--:|--:|
+| 50,000 | 113,000 | **-84%** |
+| 100,000 | 433,000 | **-39%** |
+| 200,000 | 779,000 | +9% |
+| As much as it took | 715,000 | |
+
+So it was within a third only from about a quarter of the peak on. The first row came two minutes after the start, when the nodes still used more processor time than they did later at twice the rate. The estimate cannot tell the compiler's work from the records'.
+The same trial on `carrier` showed nothing, since its graph grew and its peak fell from 451,000 to 144,000 meanwhile. It did show 100,000 records/s as half of the capacity while the leaders were nine tenths idle. "At least" went by the estimated share until then, and now goes by the leaders.
 
 ## What is not known
 
+- **It has not been held against the peak of ten nodes on 32 cores,** nor against one that counting limits. `bin/suite investigating` prints the estimate.
 - A sudden load is judged by its first seconds, in which the compiler and cold caches make the estimate too low.
 - Racing twins and warming caches use spare processors, and would give them back. They too make it too low.
 - The trend of disks and memory is tested only on made-up levels, and each node forgets it when it restarts.
-- There is still no metric for the caches' hits, or for a node's reads from disk.
+- There is still no metric for the caches' hits, only for the bytes that they miss, and none for the edges that a node holds.

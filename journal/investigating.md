@@ -44,7 +44,17 @@ Five sites of one node shared four cores of a busy machine, behind the reference
 **The goal of a second at the p99 is not shown,** and near one number misses it in the worst try even here. Nothing was timed on `settled` under 2M records/s with 40 analysts.
 
 We had meant to forward the question to the number's home site. But a number's contacts lie in most duties, so its rounds are long from any site, and forwarding adds one (reasoned).
-Instead the contacts are now *guessed*: they are read at the last known T, while the new T is being confirmed. The next round reads them again at T, beside the rows of the guessed ones. If a contact has come meanwhile, the search starts over in the old way.
+Instead the contacts are now *guessed*: they are read at the last known T, while the new T is being confirmed. The next round reads them again at T, beside the rows of the guessed ones. If a contact has come meanwhile, the search starts over in the old way. What that gains by itself was not measured.
+
+`bin/suite investigating` lets 40 analysts ask, with a pause of 2 s each. Its analysts were run once on three sites of one node and four cores, on `settled` with 100,000 subscribers under 100,000 records/s. Singapore was not among the sites.
+
+| Seconds, of 618 questions | Median | p99 |
+|---|--:|--:|
+| Days | 0.15 | 0.30 |
+| Near one number | 0.19 | 0.41 |
+| A week's surges, with no day folded yet | 0.14 | 0.27 |
+
+None failed, and T was at most 1.3 s old. Our one attempt at 2M records/s on 32 cores gave no figures, because we allowed it too little time: founding that graph takes about 100 s.
 
 ## What went wrong
 

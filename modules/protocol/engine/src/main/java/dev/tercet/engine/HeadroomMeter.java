@@ -34,8 +34,8 @@ final class HeadroomMeter {
     /** A smaller rise of the processors' use may be noise. */
     private static final double LEAST_RISE = 0.04;
 
-    /** Below this, fixed costs may be most of what is in use. */
-    private static final int LEAST_PERCENT_FOR_AN_ESTIMATE = 20;
+    /** While the leaders could take more than this, fixed costs may be most of what is in use. */
+    private static final int MOST_GROWTH_OF_AN_ESTIMATE = 5;
 
     private record Look(long millis, Map<String, Report> reports) {}
 
@@ -83,7 +83,10 @@ final class HeadroomMeter {
         if (rate < 1) {
             return withoutCapacity();
         }
-        Capacity capacity = Stream.of(processors(rate).stream(), counting().stream(), links(topology))
+        Optional<Limit> counting = counting();
+        boolean isLight = counting.filter(limit -> limit.growth > MOST_GROWTH_OF_AN_ESTIMATE)
+                .isPresent();
+        Capacity capacity = Stream.of(processors(rate).stream(), counting.stream(), links(topology))
                 .flatMap(Function.identity())
                 .filter(limit -> Double.isFinite(limit.growth))
                 .min(Comparator.comparingDouble(Limit::growth))
@@ -93,7 +96,7 @@ final class HeadroomMeter {
                     return new Capacity(
                             Math.round(rate * growth),
                             percent,
-                            percent < LEAST_PERCENT_FOR_AN_ESTIMATE,
+                            isLight && growth > 1 && limit.resource != Resource.LINK,
                             limit.resource,
                             limit.at);
                 })

@@ -39,7 +39,7 @@ class HeadroomMeterTest {
         run(60, 0, 20, 0, 0);
         assertThat(meter.estimate(TOPOLOGY, false).capacity()).isNull();
 
-        run(60, 100_000, 40, 10, 0);
+        run(60, 100_000, 40, 25, 0);
         assertThat(capacity(false)).isEqualTo(new Capacity(350_000, 29, false, Resource.PROCESSORS, "a-1"));
     }
 
@@ -57,9 +57,9 @@ class HeadroomMeterTest {
 
     @Test
     void aLightLoadGivesOnlyALowerBoundAndAnOverloadLeavesNothing() {
-        run(60, 100_000, 5, 10, 0);
+        run(60, 100_000, 30, 10, 0);
         assertThat(capacity(false).isAtLeast()).isTrue();
-        assertThat(capacity(true)).isEqualTo(new Capacity(100_000, 100, false, Resource.COUNTING, "a-2"));
+        assertThat(capacity(true)).isEqualTo(new Capacity(100_000, 100, false, Resource.PROCESSORS, "a-1"));
     }
 
     @Test

@@ -16,9 +16,12 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
@@ -33,6 +36,9 @@ final class Metrics {
     static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
     private static final Duration[] BUCKETS = millis(5, 25, 50, 100, 250, 500, 1_000, 2_000, 5_000, 15_000);
     private static final Duration[] STALL_BUCKETS = millis(100, 250, 500, 1_000, 2_000, 5_000);
+
+    private static final Path OWN_IO = Path.of("/proc/self/io");
+    private static final String READ_BYTES = "read_bytes:";
 
     private record Served(String route, int status) {}
 
@@ -57,6 +63,9 @@ final class Metrics {
                     .tag("name", collector.getName())
                     .register(registry);
         }
+        FunctionCounter.builder("tercet.disk.read.bytes", OWN_IO, Metrics::bytesReadIn)
+                .description("What this node has read from disks, because no cache had it. NaN except on Linux")
+                .register(registry);
         new ProcessorMetrics().bindTo(registry);
         Gauge.builder("tercet.build.info", () -> 1)
                 .description("1, with this node's version and format")
@@ -77,6 +86,17 @@ final class Metrics {
         }
         for (Stall stall : Stall.values()) {
             stalls(stall);
+        }
+    }
+
+    private static double bytesReadIn(Path counts) {
+        try {
+            return Files.readAllLines(counts).stream()
+                    .filter(line -> line.startsWith(READ_BYTES))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(READ_BYTES.length())))
+                    .sum();
+        } catch (IOException unknown) {
+            return Double.NaN;
         }
     }
 
