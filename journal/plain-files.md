@@ -20,7 +20,8 @@ Mexico's and Brazil's old mobile numbers are rewritten rather than rejected, bec
 
 **Python** has no libphonenumber, and stays one file that needs only pandas. Debian's `phonenumbers` is several years behind the command's library, so the two would have disagreed anyway. The client has a table of codes, prefixes and lengths, which `PythonNumbersTest` compares with the library.
 We gave both readers 15,568 spellings of the library's example numbers. At first they saved 20 as different subscribers, all of Belarus, and Python kept a stray 0 in countries such as Chile. It now refuses those, and no spelling gives two different numbers. Python also took about 500 that the command rejects, mostly with the country code twice in a country of many lengths, which only the ranges can show.
-All the ranges that matter are 22 KB of patterns. So both readers now have a rule that needs only 7 KB of them: a number that begins with its code again, and has a right length without it, must be valid as it stands. Python refuses four valid service numbers of under nine digits.
+All the ranges that matter are 22 KB of patterns. So both readers now have a rule that needs only 9 KB of them: a number that begins with its code again, and has a right length without it, must be valid as it stands. Python treats a 0 after the code in the same way, which matters in Italy.
+Of 52,000 such spellings, the two read 51,392 alike, and none as two different numbers. Python takes 282, mostly `+1 1` before ten digits of no known range, and refuses 47 that the command takes. It also refuses four valid service numbers of under nine digits.
 
 **Floats.** `4792704023.0` was rejected as perhaps rounded, but it is no more in doubt than the same digits without `.0`. The rule is now that every digit must be written. R's `1e+05` breaks it, and is taken only below a billion and with a small e. Our first idea was to take any exponent that is shorter than the plain digits, as R does. But awk's `4.42079e+11` passes that test, and is a rounded telephone number.
 

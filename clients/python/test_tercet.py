@@ -235,7 +235,7 @@ class StandInTest(unittest.TestCase):
 
     def test_what_the_command_rejects_is_refused_unless_the_ids_are_not_telephone_numbers(self):
         causes = {266696687: "placeholder", 47116117: "too short", 22014791234567: "too many", 479123456: "too few",
-                  9994791234567: "country's code", 47091234567: "national prefix", 91919876543210: "code twice"}
+                  9994791234567: "country's code", 47091234567: "national prefix", 3903471234567: "national prefix", 91919876543210: "code twice"}
         for number, cause in causes.items():
             self.assertRaisesRegex(ValueError, f"row 1: .*{cause}.*any_id=True", self.saved, [PAIR[0], number], international=True)
         ids = [*causes, 4402079460958, 7]

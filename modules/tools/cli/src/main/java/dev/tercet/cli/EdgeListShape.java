@@ -42,6 +42,7 @@ final class EdgeListShape {
     private final int[] values = new int[MOST_COLUMNS];
 
     private final Set<String> firstIds = new HashSet<>();
+    private final Set<String> laterIds = new HashSet<>();
     private List<String> firstRow = List.of();
     private long firstLine;
     private long rows;
@@ -157,6 +158,9 @@ final class EdgeListShape {
     }
 
     private void noteLater(List<String> row) {
+        if (rows <= SAMPLE_ROWS) {
+            laterIds.addAll(row.subList(0, 2));
+        }
         long first = number(row.get(0));
         long second = number(row.get(1));
         long least = Math.min(first, second);
@@ -212,7 +216,13 @@ final class EdgeListShape {
 
     /** The edges may follow once, or in both directions. A matrix gives the number of vertices twice. */
     private boolean mayBeSizes() {
-        if (rows < ENOUGH_ROWS || number(firstRow.getFirst()) < Math.max(1, greatestLaterId)) {
+        if (rows < ENOUGH_ROWS) {
+            return false;
+        }
+        long vertices = number(firstRow.getFirst());
+        boolean isTheirCount =
+                rows <= SAMPLE_ROWS ? vertices == laterIds.size() : vertices >= laterIds.size() && vertices < 2 * rows;
+        if (vertices < Math.max(1, greatestLaterId) && !isTheirCount) {
             return false;
         }
         long edges = number(firstRow.get(firstRow.size() == 3 && firstRow.get(0).equals(firstRow.get(1)) ? 2 : 1));

@@ -264,6 +264,11 @@ class CountFormatsTest {
     }
 
     @Test
+    void aLineOfSizesIsRefusedWhateverTheIdsAre() throws IOException {
+        assertRefused("numbers of vertices and edges", "5 8\n" + rows("%d00 %d00"));
+    }
+
+    @Test
     void aListOfVerticesAboveTheEdgesIsRefused() throws IOException {
         for (String label : List.of("%d", "1%d0", "v%d", "vertex %d")) {
             for (String between : List.of("#\n", "# edges\n", "\n")) {

@@ -31,18 +31,20 @@ class PythonNumbersTest {
     }
 
     @Test
-    void thePythonClientHasTheRangesThatMayLookLikeADoubledCode() throws IOException {
+    void thePythonClientHasTheRangesThatMayLookLikeAStrayPrefix() throws IOException {
         assertThat(table("_RANGE_TABLE"))
                 .isEqualToIgnoringWhitespace(PhoneNumberUtil.getInstance().getSupportedCallingCodes().stream()
                         .sorted()
-                        .flatMap(code -> rangesThatRepeat(code).map(range -> code + "=" + range))
+                        .flatMap(code -> Stream.of(code.toString(), "0")
+                                .flatMap(prefix -> rangesThatBegin(code, prefix))
+                                .map(range -> code + "=" + range))
                         .collect(Collectors.joining(";")));
     }
 
-    /** Those with numbers that begin with the country's code, and would have a right length without it. */
-    private static Stream<String> rangesThatRepeat(int code) {
+    /** Those with numbers that begin with a 0 or the country's code, and would have a right length without that. */
+    private static Stream<String> rangesThatBegin(int code, String prefix) {
         NumberingPlan plan = NumberingPlan.of(code);
-        int digits = plan.code().length();
+        int digits = prefix.length();
         MetadataSource source =
                 DefaultMetadataDependenciesProvider.getInstance().getPhoneNumberMetadataSource();
         return PhoneNumberUtil.getInstance().getRegionCodesForCountryCode(code).stream()
@@ -67,7 +69,7 @@ class PythonNumbersTest {
                                             .anyMatch(length -> length > digits
                                                     && plan.lengths().get(length - digits)))
                             .map(PhoneNumberDesc::getNationalNumberPattern)
-                            .filter(pattern -> mayBeginWith(pattern, plan.code()))
+                            .filter(pattern -> mayBeginWith(pattern, prefix))
                             .distinct()
                             .collect(Collectors.joining("|"));
                     return ranges.isEmpty()
