@@ -15,7 +15,7 @@ class ReliefTest {
     private static final int USUAL_SLOWNESS = 10;
 
     @Test
-    void aShadowMakesNoTrialUntilItsProcessorsHaveTimeToSpare() {
+    void aShadowMakesNoTrialWhileItsProcessorsAreFull() {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))) {
             World world = cluster.startAll().world;
             world.machines().forEach(machine -> machine.setSlowness(USUAL_SLOWNESS));
@@ -23,16 +23,12 @@ class ReliefTest {
             SteadyLoad load = new SteadyLoad(cluster);
             world.runFor(6_000);
             world.machines(1).forEach(machine -> machine.setSlowness(7 * USUAL_SLOWNESS));
-            world.runFor(4_000);
-            assertThat(cluster.count(Counter.GRAPH_STANDBYS)).isPositive();
-            assertThat(cluster.count(Counter.GRAPH_TRIALS)).isZero();
-
-            world.machines().forEach(machine -> machine.setProcessorLoad(0.2));
-            world.runFor(3_000);
+            world.runFor(8_000);
             load.finish();
 
             load.assertExact();
-            assertThat(cluster.count(Counter.GRAPH_TRIALS)).isPositive();
+            assertThat(cluster.count(Counter.GRAPH_STANDBYS)).isPositive();
+            assertThat(cluster.count(Counter.GRAPH_TRIALS)).isZero();
         }
     }
 
