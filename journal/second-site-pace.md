@@ -27,6 +27,6 @@ The 15 minutes are a judgement. A site that stores three quarters of the load ge
 **A whole simulated cluster** was run once with the times cut to a fifteenth, and one site's writes four times as slow. The brake came on at a loss of 60 s, as it should. But the site was 95 s behind by then, which showed a hole: a look at which the site had not moved counted for nothing, while its next step counted in full.
 A site that stored in lurches, as one does between rewrites, thus never lost ground. In the model it was 90 minutes behind after three hours, with no brake. Pauses of under five minutes now count. That run did not show the catching up, since the other sites became overloaded too.
 
-**What is left.** Both bugs' tests still fail, by the limit above. A site that stays too slow falls behind again as soon as the brake is off, so it is current only now and then.
+**What is left.** [A move that has yet to complete some part](bugs/moves-with-nothing-left.md) holds the archived epoch still, and so gets no brake. Both bugs' tests still fail, by the limit above. A site that stays too slow falls behind again as soon as the brake is off, so it is current only now and then.
 
 At first each leader counted the 15 minutes for itself. At the real size lanes changed leaders every few minutes, so the brake would never have come on. Every node of a site now counts, from gossip, and only one that restarts begins again.

@@ -26,6 +26,9 @@ When they slowed after a loss of only 3 s, and at once to a thirty-second, the m
 
 **A bound.** The lanes now [slow down once the second site has lost 15 minutes](../second-site-pace.md), after which it should gain ground at any load. That is far later than the test allows, and was tried only on a model of the site.
 
+**That bound does not hold for this test's move.** It was run once with the brake's times cut to a fifteenth. The brake goes by the archived epoch, and that stood still for all six minutes, since it needs every part complete at two sites. When we looked, after two minutes, three of the sixteen parts were still copying files. A site that stands still is not braked for, so nothing was refused. Such a move ends only when the load falls, or the lanes' disks fill.
+Braking whenever the archived epoch has stood still for 15 minutes would stop ingest during every large move that is going well. The sign to go by is that a move's bytes left keep growing, and the reports have those. That was not built.
+
 **Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail. It allows 120 s, and takes 25 s under a light load.
 Its first load, 12,000 records/s, lay at the edge: an unrelated change of timing let the move end after 92 s, while the next seed still missed the limit. So the load was doubled, and both seeds miss it.
 The test also demands redundancy within 240 s of the load's end, which took 145 s. That bound was first set at 120 s, which the code of its own commit, `b521394b`, missed by over 100 s.
