@@ -151,17 +151,22 @@ public final class Lanes implements Ingest {
         network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
         network.serve(BATCH_AFTER, after -> leadership.lane(after.lane).hasBatchAfter(after.epoch));
         network.serve(TRAFFIC, id -> leadership.lane(id).traffic().perHour());
-        platform.scope().spawn("lane leadership", () -> {
-            Deadlines deadlines = platform.tuning().deadlines();
-            while (true) {
-                health.refresh();
+        platform.scope().spawn("lane leadership", this::keepReviewing);
+    }
+
+    private void keepReviewing() {
+        Deadlines deadlines = platform.tuning().deadlines();
+        while (true) {
+            health.refresh();
+            costs.refresh();
+            leadership.review(peers.isSettled() && health.hasSecondSite(), health.lagMillis() < deadlines.lateMillis);
+            long turnovers = peers.turnovers();
+            long polls = reviewMillis() / deadlines.pollMillis;
+            while (!state.changed().await(() -> peers.turnovers() != turnovers, deadlines.pollMillis) && --polls > 0) {
+                // Tickets time their batches by T, so they look at it more often.
                 costs.refresh();
-                leadership.review(
-                        peers.isSettled() && health.hasSecondSite(), health.lagMillis() < deadlines.lateMillis);
-                long turnovers = peers.turnovers();
-                state.changed().await(() -> peers.turnovers() != turnovers, reviewMillis());
             }
-        });
+        }
     }
 
     /** A review looks at every node and part. Only a lane's leader needs it at every poll, and news of lanes starts one. */
