@@ -490,9 +490,25 @@ final class Lane {
             return saveAndTrim(kept);
         } catch (TercetException taken) {
             // A successor reads the receipts first. The lane's own log has the later ones, and is trimmed no further.
-            scheduler.sleep(tuning.successorMillis);
-            throw taken;
+            throw outlivesSuccessor()
+                    ? new TercetException(ErrorCode.NOT_READY, "its successor has gone, and left it without receipts")
+                    : taken;
         }
+    }
+
+    /** Goes on while another node is taking the lane over. Returns whether that has ended, and the log still works. */
+    private boolean outlivesSuccessor() {
+        Deadline deadline = Deadline.after(scheduler, tuning.successorMillis);
+        scheduler.sleep(tuning.announceMillis);
+        while (!peers.waitingToLead(id.site(), id.index()).isEmpty()) {
+            if (deadline.remainingMillis() == 0) {
+                return false;
+            }
+            scheduler.sleep(pollMillis);
+        }
+        return state.record().format() >= Handovers.FORMAT
+                && !log.isClosed()
+                && stamper.stalledMillis() < tuning.lastAttemptMillis;
     }
 
     /** Copies new receipts to their own log, and trims both logs. It fails once another node has taken that one. */

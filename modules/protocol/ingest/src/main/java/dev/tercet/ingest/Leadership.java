@@ -175,6 +175,8 @@ final class Leadership {
         } catch (TercetException ended) {
             if (led.remove(id) != null) {
                 LOG.info("No longer the leader of lane {}: {}", name(id), ended.getMessage());
+                // Without a rival, there is nobody for gossip to name.
+                pauseMillis = ended.code() == ErrorCode.NOT_READY ? 0 : pauseMillis;
             } else {
                 LOG.debug("Could not take over lane {}: {}", name(id), ended.getMessage());
                 pauseMillis = lostEnds.containsKey(id) ? tuning.deposedMillis : retryMillis;

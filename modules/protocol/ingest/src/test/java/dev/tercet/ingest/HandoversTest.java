@@ -58,6 +58,23 @@ class HandoversTest {
         }
     }
 
+    /** By then the successor has the receipts' log, so the leader must take its own lane over again. */
+    @Test
+    void aLeaderWhoseSuccessorDiesGoesOnAtOnce() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.awaitRedundant();
+            String leader = cluster.leaderOf(0, "p");
+            report(cluster, leader, Fitness.STOPPING);
+            send(cluster, leader, "p", 800);
+            cluster.world.machine(leader.equals("a-1") ? "a-2" : "a-1").kill();
+            cluster.world.runFor(2_000);
+
+            slowestAckMillis = 0;
+            send(cluster, leader, "p", 8_000);
+            assertThat(slowestAckMillis).isLessThan(1_000);
+        }
+    }
+
     @Test
     void aLaneLeavesOnlyANodeWhoseThreadsAreMuchLater() {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 5))) {
