@@ -155,7 +155,8 @@ final class BatchRouter {
                 }
             }
             platform.counters().increment(Counter.BATCH_RETRIES);
-            scheduler.sleep(pollMillis);
+            long turnovers = peers.turnovers();
+            state.changed().await(() -> peers.turnovers() != turnovers, pollMillis);
         }
     }
 

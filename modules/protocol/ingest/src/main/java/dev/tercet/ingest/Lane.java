@@ -262,6 +262,7 @@ final class Lane {
                 () -> deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.slowConfirmMillis));
         BatchId batchId = batch.id();
         Offsets.Advance advance = batch.advance();
+        awaitPermission(stampBy.get());
         if (batch.isRecognisable()) {
             awaitReceipts(stampBy.get());
         }
@@ -431,6 +432,15 @@ final class Lane {
         } catch (TercetException unconfirmed) {
             throw new TercetException(
                     ErrorCode.IN_DOUBT, "not confirmed by " + laggards.names() + ": " + unconfirmed.getMessage());
+        }
+    }
+
+    /** A new leader has it after one trip to the registry, which is sooner than the batch would come again. */
+    private void awaitPermission(Deadline deadline) {
+        try {
+            scheduler.await(permitted, Math.min(deadline.remainingMillis(), tuning.lastAttemptMillis));
+        } catch (TercetException notYet) {
+            // Only a resend can be answered without it.
         }
     }
 
