@@ -62,12 +62,17 @@ class LeewayTest {
     }
 
     @Test
-    void afterAnOverloadItRestsForAMinute() {
+    void afterAnOverloadItRestsBrieflyAndThenLongerEachTime() {
         after(6, 0.3, 0.2, 0.2);
         after(6, 1.0, 0.6, 0.3);
+        assertThat(after(3, 0.3, 0.2, 0.2)).isEqualTo("stores");
+        assertThat(after(15, 0.3, 0.2, 0.2)).isEqualTo("races");
 
-        assertThat(after(25, 0.3, 0.2, 0.2)).isEqualTo("stores");
-        assertThat(after(70, 0.3, 0.2, 0.2)).isEqualTo("races");
+        for (int overload = 0; overload < 2; overload++) {
+            after(45, 0.3, 0.2, 0.2);
+            after(6, 1.0, 0.6, 0.3);
+        }
+        assertThat(after(18, 0.3, 0.2, 0.2)).isEqualTo("stores");
     }
 
     @ParameterizedTest

@@ -167,11 +167,11 @@ public final class ClosingTuning extends DerivedSection {
     /** These are measured over so many of the twins' spells, which outlast the backlog of a lane's failover. */
     public final int spareSpells = 12;
 
-    /** After an overload they do not race for this long. */
-    public final long savingMillis = shrink(60_000, 5_000);
+    /** After an overload they rest for this long. A cold start is one too, and must not leave a team without twins for long. */
+    public final long savingMillis = shrink(10_000, 5_000);
 
     /** That time doubles up to this while the overloads keep coming back. */
-    public final long maxSavingMillis = 16 * savingMillis;
+    public final long maxSavingMillis = shrink(960_000, 80_000);
 
     /** A leader that trails its twin by more than this copies the twin's epochs, which is much cheaper. */
     public final long lostRaceMillis = deadlines.nodeSilenceMillis;
