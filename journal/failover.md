@@ -66,7 +66,7 @@ With the quick verdict, a takeover's own time was the largest part: three trips 
 A log also leaves a bookie whose node is slow, and one at its own site that is 0.5 s behind the other two. A slow leader refuses only unnamed batches while it hands over, since the others can be sent again.
 
 **Moves must be rare.** On 120 crowded machines some lane changed its leader every second or two, and each change cost up to 3.3 s. A lane that has moved now stays for 30 s, unless its leader dies or stops.
-The shortcut also keeps the claim while the old writer is alive, since that could otherwise move to a new ledger first. Neither change has run at the real size.
+The shortcut also keeps the claim while the old writer is alive, since that could otherwise move to a new ledger first. At the real size lanes still moved too often, so [a handover](lane-handover.md) has replaced that stay.
 
 ## Measured
 

@@ -64,6 +64,8 @@ So by itself it cannot be told from the noise, since the slow node still leads a
 
 ## What stands in the way
 
+[Lanes have since stopped moving for a lost race, and are handed over without a pause](lane-handover.md).
+
 - A lane's leader and its bookies are still on the path of every epoch. They leave a crawling machine, but a stall shorter than a death is waited out.
 - So is a stall of the voter that leads ZooKeeper, and a voter cannot leave a crawling machine.
 - The next gateway may have to dial the lane's leader first, which takes two or three round trips more.
