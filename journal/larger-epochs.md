@@ -18,7 +18,7 @@ its neighbour for the same share of an epoch, and the slow machine changed from 
 
 The first three of those runs had an MTU of 1500 inside the sites too. Two more changes apply under load:
 
-- **Coarse stamps** (`ingest.Coarseness`). While T is over 2.5 s old, a lane keeps one epoch open for a whole step of 500 ms, and leaves the other empty. From 16 parts on it always does. This changes only the input, so the proof stands as it is.
+- **Coarse stamps** (`ingest.Coarseness`). While T is over 2.5 s old, a lane keeps one epoch open for a whole step of 500 ms, and leaves the other empty. From 16 parts on it always did, until [a team's busy share](steady-twins.md#the-length-of-an-epoch) replaced that. This changes only the input, so the proof stands as it is.
   A stamp may be 250 ms early, or 400 ms with epochs of 100 ms. With the clock's error of 1.5 s, the promised 2 s leaves no room for a longer step.
 - **A delta grows by remapping its pages**, and is copied only when a third of it is vacant. Applying an entry fell from 200 to 290 ns to 145 to 200 ns in a loop over random rows. On `carrier` the gain is smaller, since all rows grow together, and so vacate their places together.
   At first small deltas kept their vacant places too, although a small block is copied anyway. `RewriteTest` caught the cost: a tight budget left less for the cache, and a rewind took 5,420 reads in place of 1,980. They are now compacted.

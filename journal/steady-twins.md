@@ -65,10 +65,41 @@ These are simulated: three sites of five whole engines with warm twins, 45,000 r
 
 The worse stalls hit a node that was also a lane's gateway. Its readers leave it after 550 ms, and only then does the team begin to wait. Slow nodes gain nothing that these runs can show.
 
+## On the yardsticks
+
+These are single runs of `bb78937b` on 32 quiet AMD EPYC cores, with `TMPDIR=/dev/shm bin/suite RUN --capacity 4.5M --depth sample --keep`, shortened to 110 and 100 s. The nodes logged their milestones, which `experiments/racing/late.py` lines up.
+The build has the other changes of its day too, so no figure is the gain of one change. Every checked answer was right, and no batch was refused, not even in the cold start.
+
+| Run | Median, p99, s | The cold start's worst delay, s | The trouble's onset | Afterwards | Busy cores |
+|---|--:|--:|---|---|--:|
+| `stragglers` at `cad49825`, [before](racing.md#the-yardstick) | 1.26; 3.27 | 13.5, with 1,243 refusals | 4.9 s | 2.6 to 4.6 s for 15 s after the death | 24.8 |
+| `stragglers` | 0.77; **2.76** | 6.7 | 4.3 s, and over 2 s for 7 s | At most 1.6 s after the death | 21.2 |
+| `crowded`, its first run | 1.15; **3.08** | 5.1 | 3.8 s, and over 2 s for 8 s | About 1.4 s, and once 2.4 | 27.8 |
+
+**Both miss the goal of 2 s, mostly in the onset.** In `stragglers` that was our own fault. Twins woke 7 s into the cold start, and by our reading of the wakings its overload sent them to rest. Those at Oslo and Madrid came back at 71 s, so the slow node had no warm twin at 55 s.
+We had removed the wait after a late T, trusting the processors' load, and so walked into [the same trap again](racing.md#the-yardstick). The first rest now lasts 10 s in place of 60, and still doubles. **That was not timed.**
+
+In `crowded` the twins were warm. Six nodes slowed at once, and took 3 to 7 s to give up their roles. The worst epoch was tallied after 1.5 s and published after 3.2, while crawling nodes were shedding their roles. We did not find out why.
+Its calm half minute had delays of 1.1 s, where the other run had 0.8. We never found what had doubled the cold start, nor which change has cured it.
+
+An earlier pair of runs was void, since the host took 6 to 10 cores.
+
+**What racing costs at the peak was not measured.** By the rule, and in `LeewayTest`, no race goes on beyond 85% of the processors, and no twin stays warm beside other leaders in an overload. Sites of two or three nodes never race unless a leader is slow.
+
 ## The length of an epoch
 
 Stamps were always [coarse](larger-epochs.md) from 16 parts on, and otherwise only once T was 2.5 s old. They now become coarse while the median leader of any site is busy for over 60% of its time. That follows many parts, crowded hosts and cold caches alike.
 The rule has no lower threshold for ending. If coarse stamps bring a team under 60%, they end after 10 s, and may begin again. A lower threshold would have kept them for ever after each cold start, at 250 ms more for every answer. Its gain was not measured.
+
+`bin/jmh dev.tercet.benchmarks.EpochCost` counts what is sent in 500 ms with 5,000 records, on a young graph whose shadows compute.
+
+| Nodes; parts | 50; 10 | 300; 30 | 1,000; 100, by arithmetic |
+|---|--:|--:|--:|
+| Letters between parts | 3,850 | 38,477 | About 430,000 |
+| The same for each node | 77 | 128 | About 430 |
+| All messages; MB | 9,329; 3.5 | 63,713; 19.1 | |
+
+An idle team of 30 parts now fills two epochs in that time, so it sends twice the letters that it did. **Letters still grow with the square of the parts.** The run with 1,000 nodes was stopped after 13 minutes without a result.
 
 ## Reasoned, and not built
 
@@ -87,6 +118,7 @@ It also bars the way back when only the second, unused result was wrong, since n
 
 ## What stands in the way
 
-- None of this has run at the real size yet.
+- [Where the time goes](where-time-goes.md) has the runs at the real size. Nothing on this page was measured there with the new rules.
+- A slow node that is also a gateway, a bookie or a speaker delays T until it has shed those roles, which takes seconds.
 - A cold twin still needs its cache filled, and sits out meanwhile.
 - Both twins rewrite the same shard at the same time, so a race does not hide that. One such part at Madrid took twice as long as its neighbours.
