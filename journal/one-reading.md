@@ -20,7 +20,7 @@ A staggered lap lasts the whole period, and follows the one before by 10 s. So a
 **The lists are only a cache.** A record can only put a departure off, so a list may have too many edges, but never too few. Each is looked up again in its epoch. A leader that has just started has no lists, and pays for a few steps what every step used to cost. So does a row whose due edges outgrow its share of 16 MB.
 Entries that move in, with a hub's turn or a transfer, bring old ages, and end all lists. The shard itself counts those, so no caller can forget to.
 
-For the same reason a leader can read for the next step while that epoch is still being filled. That also holds for plain laps, and in format 10.
+For the same reason a leader can read for the next step while that epoch is still being filled. That also holds for plain laps, and in format 10. Most of a step turned out to be [the reading of its edges' rows](reading-ahead.md).
 
 On 32 cores at 2M records/s, where `settled` has nine laps, the sweep now takes 0.07 to 0.10 µs a record, against 0.18 in [one earlier run](cost-yardstick.md#processor-time).
 

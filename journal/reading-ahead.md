@@ -69,6 +69,9 @@ Passing a page's dates once, and not once for each row, took the step's last sta
 - We suspected that hubs kept turning, and so ended the sweep's lists, since `hub_changes_total` rose in every epoch. But that counter also counted new ages. It now leaves those out.
 - A whole local cluster on four cores showed nothing about delay, since its twelve parts begin each epoch together. It did show halving and reads as three quarters of a cold epoch.
 - The first run with early reads still read a third of its pages inside epochs. Half of its parts had only 16 MB for whole pages, which we took for the cause. A run with more room read almost as large a share late. We think that its three sites' lanes are sealed too close together, but did not measure that.
+- The first test of hints grew a dense graph. Its subscribers all became hubs, whose rows get none, so it passed only while a few were left.
+
+The simulation's graphs seldom lack cache, so only one seed of 86 had hints. With early reads forced on, 44 of 59 other seeds had them, and none failed.
 
 ## `settled` and `warm` on 32 cores
 

@@ -46,7 +46,7 @@ Now all of a page's edges are ordered by their *larger* ends (`graph.HalfPage`).
 
 So at the real size, the same memory holds 1.44 times as many edges. That matters most where twins race, and a node looks up twice the files. With a layer above the file, `FileCost` has 330 ns a lookup, against 525 in whole pages.
 
-**The price** is a copy that takes twice as long, which 35 lookups of that page repay. A cold cache would pay it all in its first epochs, so now only one lookup in four may make a copy. The sweep reads whole pages again, since it [reads each only once](one-reading.md).
+**The price** is a copy that takes twice as long, which 35 lookups of that page repay. A cold cache would pay it all in its first epochs, so only one lookup in four was allowed to make a copy. Most are now [made in the background](reading-ahead.md). The sweep reads whole pages again, since it [reads each only once](one-reading.md).
 Rows whose numbers each lie in a narrow range of their own would take more room than before. A page whose copy would be larger than itself gets none.
 
 ## On 32 cores
