@@ -39,3 +39,6 @@ Sending side by side from Python would have ended its promise that the first so 
 | `tercet ingest`, with its own start | 7.7, 7.2 |
 
 The dates of all 54,537 edges of one such day were compared with the frame, and were right. The command still sends a batch for each minute. `bin/time-calls` now times both.
+
+That script ran once on the same small cluster with `--records 1000000`, and every count was right. Its worst gap is the command's dated day: 10.1 s for 1,000 records and 19.7 s for a million, where undated Parquet took 3.9 and 6.1 s, and Python's dated day 1.6 and 7.2 s.
+The Java producer could send runs too. But it would first have to learn the cluster's format, since a refused batch of hundreds of minutes would go in pieces one after another.

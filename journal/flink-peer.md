@@ -26,6 +26,19 @@ At `26aed1b0` the race was run again in the same way, with [less inlining](stran
 
 On `kronecker` the core now needs a tenth less processor time, but takes longer, so its parts wait more. We have not found why; the smaller rounds of a strand may need more barriers. The whole cluster is not slower on that stream.
 
+### At `8da7c736`
+
+The goal is now 1.2 times on each stream. The script's commands ran for three rounds on a virtual machine of 32 AMD EPYC cores. **The three streams ran at the same time**, each on 8 cores of its own, so compare only within a row. The answers agreed in every run.
+
+| Stream | M records/s: Tercet | Flink | Ratio | CPU s: Tercet / Flink | Live MB |
+|---|--:|--:|--:|--:|--:|
+| `warm`, 200M | 12.7, 13.9, 14.0 | 13.6, 14.7, 15.6 | **0.93, 0.95, 0.89** | 101 to 108 / 79 to 85 | 290 / 500 |
+| `carrier`, 100M | 4.3, 5.6, 5.9 | 2.7, 3.9, 4.4 | **1.58, 1.44, 1.35** | 117 to 131 / 150 to 202 | 1,570 / 3,340 |
+| `kronecker`, 16M | 0.63, 0.89, 1.07 | 0.65, 0.74, 0.79 | **0.97, 1.20, 1.35** | 99 to 122 / 139 to 155 | 480 / 880 |
+
+[`3cb1708c` had](cost-yardstick.md#the-baselines-of-3cb1708c) 0.8, 1.5, and 1.1 to 1.2, with the machine to itself. So only the gain on `warm` stands out from the noise.
+Part of that is the experiment's and not [the core's](large-rounds.md). A part that waits for the others now reads records or adds up totals for any of them, as the peer's other threads do. That alone took `warm` from 6.1M to 7.0M records/s in one pair of runs on four busy cores, and left `kronecker` as it was.
+
 ## The first core, which split by neighbour
 
 The rest of this page was measured at or before `80fd9a5`.

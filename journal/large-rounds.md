@@ -3,7 +3,9 @@
 ## The problem
 
 The core is to have 1.2 times the rate of [the Flink job](flink-peer.md) on every stream, and a cluster twice the peak of `3cb1708c` on `kronecker`. [The third look](sifted-rows.md) had gained nothing.
-So we first counted the work, and then read the machine code of the hottest methods beside their samples.
+**The goal against Flink is met on `carrier`, is on the line on `kronecker`, and is missed on `warm`** ([the race](flink-peer.md#at-8da7c736)).
+
+We first counted the work, and then read the machine code of the hottest methods beside their samples.
 
 | One duty of five, on 16M records of `kronecker` | Millions |
 |---|--:|
@@ -63,8 +65,24 @@ Lookups without a sort would save at most 9%, and only until a shard's first fil
 
 ## The copies of `kronecker`
 
-A record crossed between sites 4.7 times at `3cb1708c`, and 6.1 to 7.0 times once [shadows stood by](sketches.md). The ledgers' copy and the lanes' feeds take 3.65 of those [in any case](cost-yardstick.md#bytes-between-sites), since a graph without locality has most edges at most sites.
-Most of the rest is credits. A row of credits goes to its subscriber's two tallies, which is 1.2 crossings on average, and now also to the duty's shadow, which makes 2.2 (reasoned).
+A record crossed between sites 4.7 times at `3cb1708c`, and 6.1 to 7.0 times once [shadows stood by](sketches.md). One copy is 6.3 bytes here.
+At `8da7c736`, `bin/cost kronecker --after 10 --span 12 --without-fixed --depth sample --cluster-options='--jvm-warm-up 10'` ran **once** on 32 cores, with no partner. It took 1.03M records/s, at 24.7 µs each and **4.34 copies**. T was at most 5.8 s old, and every checked answer was right.
+
+| In the windows that were measured, which differ | [`3cb1708c`](cost-yardstick.md) | `8da7c736` |
+|---|--:|--:|
+| Bytes a record: the lanes' feeds | 13.1 | 13.9 |
+| Ledgers, and frames' headers | 6.6 | 6.7 |
+| Credits | 7.8 | 9.1 |
+| Sketches | | 0.8 |
+| The rest | 2.6 | 0.8 |
+| **All** | **30.1** | **31.3** |
+| µs a record: intersecting; shipping; credits; applying | 22.4; 7.8; 4.9; 3.6 | 7.0; 2.2; 2.0; 3.8 |
+| All stages | 65.4 | 30.3 |
+
+So the regression was gone in that run, but **we did not find which change ended it**, since the profile of the build that had it was lost to a busy host. No whole changes crossed in this window. On `hubs`, the build that had it sent 3.2 bytes a record of those, of 21.
+We had reasoned that the credits were the whole cause, and that 4.7 could not be reached, which was wrong. The likely cures are that a shadow with full processors no longer makes trials, and that stamps are coarse whenever a team is busy.
+
+The ledgers and the lanes take 3.3 copies in any case, since a graph without locality has most edges at most sites. A row of credits goes to its subscriber's two tallies, which is 1.2 crossings on average, and now also to the duty's shadow, which makes 2.2 (reasoned).
 
 | One duty's credits, by the records in an epoch | 200,000 | 400,000 | 800,000 | 3,200,000 |
 |---|--:|--:|--:|--:|
@@ -81,4 +99,12 @@ So the same subscribers are credited in every epoch, and their numbers take seve
 | Rows name their subscribers by their places among those of earlier epochs | 56% | Both ends of every feed would keep a list, through restarts and changes of source. A settled graph credits other subscribers in each epoch, and gains nothing |
 | The shadow copies only the regions of its own tallies | 27% | When a home site is lost, its shadow would have to rewind for the others |
 
-None of these alone brings the copies below 4.7 and keeps the peak. A link that would be over 70% full already makes its shadow compute, so the bytes are spent only where there is room.
+None was built. A link that would be over 70% full already makes its shadow compute, so the bytes are spent only where there is room.
+
+## What stands in the way
+
+- On `kronecker` the core keeps only 4.8 to 6.6 of its 8 cores busy. `EpochCost` has eight parts wait for their slowest for a sixth of the time.
+- A long near row is still read in up to three rounds of an epoch. Keeping its offers until the last would take more heap.
+- In a cluster, applying is now the second stage, since shadows do it too.
+- Nothing here gained on `hubs`, whose cost is in searching the hubs' slices. Its peak was not timed.
+- Large rounds were not timed by themselves in a cluster, nor tried on a node that leads many parts with a heap of just over 2 GB.
