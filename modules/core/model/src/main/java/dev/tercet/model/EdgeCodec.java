@@ -121,6 +121,15 @@ public final class EdgeCodec {
         return count[0];
     }
 
+    /** Adds the edges of each class that has a place among the counts. A batch has a section for each class and date. */
+    public static void countByClass(byte[] payload, long[] counts) {
+        Sections.forEach(
+                payload,
+                (1L << counts.length) - 1,
+                (tag, bytes, offset, length) ->
+                        counts[tag] += readHead(new Bits.Reader(bytes, offset, length), length).count);
+    }
+
     private int classify(Edges edges, long[] pairs) {
         int count = 0;
         for (int i = 0; i < edges.size(); i++) {

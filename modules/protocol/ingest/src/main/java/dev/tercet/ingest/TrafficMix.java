@@ -2,7 +2,6 @@ package dev.tercet.ingest;
 
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Regions;
-import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
 import java.util.Arrays;
 
@@ -28,10 +27,7 @@ final class TrafficMix {
             Arrays.setAll(edgesByClass, edgeClass -> edgesByClass[edgeClass] / 2);
             sinceMillis += ageMillis / 2;
         }
-        Sections.forEach(
-                edges,
-                (1L << edgesByClass.length) - 1,
-                (tag, _, _, _) -> edgesByClass[tag] += EdgeCodec.count(edges, 1L << tag));
+        EdgeCodec.countByClass(edges, edgesByClass);
     }
 
     /** It is a rate, because lanes have been with their leaders for different times. */
