@@ -254,9 +254,10 @@ class LostLaneRecordsTest {
         try (Cluster cluster = started(5, 1)) {
             save(cluster, 1);
             cluster.fill(3);
-            changePartner(cluster, 0);
+            // Counting stops before the ledger begins that will be lost, so no duty has any of its epochs.
             cluster.world.cutSite(4);
             cluster.world.runFor(1_000);
+            changePartner(cluster, 0);
             cluster.call("a-1", engine -> engine.privacy().erase(List.of(SUBSCRIBER)));
             List<Machine> holders = holders(cluster);
             cluster.world.machines().forEach(Machine::kill);
