@@ -56,8 +56,8 @@ class ConsoleCasesTest {
             aGroupIsSeenOnAPastDayAndBecomesACase();
             aWatchListIsLoadedFromAFile();
             browser.click("#pages [data-page=operations]");
-            browser.awaitCount("#health dd", 3);
-            browser.awaitText("#health dl", "% of the time");
+            browser.awaitCount("#health dd", 6);
+            browser.awaitText("#health dl", "No trend seen");
             assertThat(browser.errors()).isEmpty();
         }
     }

@@ -378,6 +378,7 @@ class ConsoleEditsTest {
                   return Response.json(status);
                 }""");
         browser.awaitText("#health .headline", "little reserve");
+        browser.awaitText("#health dl", "75% of about 400/s", "Counting on a");
         browser.run("window.isCut = true");
         browser.awaitText("#health .headline", "without 1 link");
 
