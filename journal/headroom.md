@@ -42,7 +42,7 @@ The same trial on `carrier` showed nothing, since its graph grew and its peak fe
 
 ## What is not known
 
-- **It has not been held against the peak of ten nodes on 32 cores,** nor against one that counting limits. `bin/suite investigating` prints the estimate.
+- **It has not been held against the peak of ten nodes on 32 cores,** nor against one that counting limits. [Our one run there](investigating.md#on-32-cores) was overloaded, so status rightly gave the rate that was being taken, and named counting. `bin/suite investigating` prints the estimate.
 - A sudden load is judged by its first seconds, in which the compiler and cold caches make the estimate too low.
 - Racing twins and warming caches use spare processors, and would give them back. They too make it too low.
 - The trend of disks and memory is tested only on made-up levels, and each node forgets it when it restarts.

@@ -41,7 +41,7 @@ Five sites of one node shared four cores of a busy machine, behind the reference
 | A case of 100, with 2,949 edges | 2 | 0.75 | 0.92 |
 | 9,000 numbers onto a list | 1 | 0.59 | |
 
-**The goal of a second at the p99 is not shown,** and near one number misses it in the worst try even here. Nothing was timed on `settled` under 2M records/s with 40 analysts.
+Near one number missed the goal of a second in the worst try even here.
 
 We had meant to forward the question to the number's home site. But a number's contacts lie in most duties, so its rounds are long from any site, and forwarding adds one (reasoned).
 Instead the contacts are now *guessed*: they are read at the last known T, while the new T is being confirmed. The next round reads them again at T, beside the rows of the guessed ones. If a contact has come meanwhile, the search starts over in the old way. What that gains by itself was not measured.
@@ -54,7 +54,22 @@ Instead the contacts are now *guessed*: they are read at the last known T, while
 | Near one number | 0.19 | 0.41 |
 | A week's surges, with no day folded yet | 0.14 | 0.27 |
 
-None failed, and T was at most 1.3 s old. Our one attempt at 2M records/s on 32 cores gave no figures, because we allowed it too little time: founding that graph takes about 100 s.
+None failed, and T was at most 1.3 s old.
+
+### On 32 cores
+
+A first attempt gave no figures, because we allowed it too little time: founding the graph takes about 100 s. To save time, the second put everything into one run of `99ea8706`: `bin/suite slow-rings --investigate --seconds 100`. It had ten nodes, 2 million subscribers, dated records at 2M/s, a thousand planted rings and the 40 analysts. The host took 3.6 cores.
+
+| Seconds, of 741 questions in the last 50 s | Median | p99 | Goal |
+|---|--:|--:|--:|
+| Days | 0.64 | **1.55** | 1 |
+| Near one number | 0.74 | **1.52** | 1 |
+| A week's surges, with no day folded yet | 0.47 | 0.88 | 2 |
+
+No question failed. **But the cluster took only 1.22M records/s,** with 21 busy cores, and T was up to 8.4 s old. So these are times under an overload, and the goal that T does not notice is not shown.
+On the same machine, undated records without analysts or rings reached 5.26M/s. Once the analysts and the planting had stopped, the dated backlog went in at 3.1M/s in the last report.
+
+The cause is not known. The suspects are the analysts' reads, the scans for a thousand rings, and epochs that mix many dates, since two weeks pass in 100 s. `bin/suite investigating` has the analysts alone, and `bin/suite slow-rings` the other two, so those runs would tell.
 
 ## What went wrong
 

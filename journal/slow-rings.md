@@ -34,12 +34,20 @@ All rings are planted by a generator, and so are the labels.
 | The same, only clues stronger than 2 | 26 of 30, and 6 of 10 with eight members | 93% |
 | Five nodes on four cores, `settled`, seed 42, 20,000 subscribers, 20,000 records/s, 14 days replayed in 120 s | 31 of 48 | 31 of 33 |
 | The same with seed 7, 200,000 subscribers and 22 million edges | 25 of 48 | 25 of 26 |
+| The same with 100,000 subscribers and new rings, offered 30,000 records/s, and scored 180 s after the load | 57 of 60 | 57 of 63 |
+| `bin/suite slow-rings --investigate --seconds 100 --seed 21` on 32 cores, with a graph of that seed, 2 million subscribers, and scored after 60 s | **669 of 1,000** | 669 of 719 |
 
 The first two rows are from the seed that the rule was developed on, and from before a clue had to span days.
 
-Both runs on `settled` were scored 45 s after the load, which was too early for the second. Its cores were saturated, and its scans came 45 and 100 s apart. The last one raised 21 more alerts, which made 47 for 48 rings. Those were not matched against the planted rings, so they do not show the goal of nine in ten. The suite now waits for 180 s.
+The first two runs on `settled` were scored 45 s after the load, which was too early for the second. Its cores were saturated, and its scans came 45 and 100 s apart. The last one raised 21 more alerts, which made 47 for 48 rings. Those were not matched against the planted rings, so they do not show the goal of nine in ten. The suite now waits for 180 s.
 
 In the first, 11, 10 and 10 of 16 rings were found for 3, 7 and 14 days. Of the 17 that were missed, 15 were made of existing numbers, and 14 of those lay in one region. The likely cause is the small population, in which such numbers already have many contacts in common.
+
+The third run missed two rings of 8 fresh numbers in five regions, and one of 20.
+
+**The last run misses the goal of nine in ten.** It found 241 of 246 rings of 20, 202 of 229 of 12, and only 226 of 525 of 8. Their speed made no difference, nor whether their numbers were fresh.
+It was not a clean run: the cluster [took only 1.2M records/s of 2M](investigating.md#on-32-cores), and we had time to wait for only 60 s. The finds rose from 489 to 669 in the last 30 of those.
+So the scans had a backlog, with ten rings and 120 innocent groups planted each second, and the smallest rings have the weakest clues. Whether those clues were still waiting or had been dropped is not known. The next step is the same run without analysts, and with the whole wait.
 
 A slow scan holds up the quick ones while it runs. By the gap of 100 s, that was about 16 s on the saturated cores.
 
