@@ -42,3 +42,5 @@ The dates of all 54,537 edges of one such day were compared with the frame, and 
 
 That script ran once on the same small cluster with `--records 1000000`, and every count was right. Its worst gap is the command's dated day: 10.1 s for 1,000 records and 19.7 s for a million, where undated Parquet took 3.9 and 6.1 s, and Python's dated day 1.6 and 7.2 s.
 The Java producer could send runs too. But it would first have to learn the cluster's format, since a refused batch of hundreds of minutes would go in pieces one after another.
+
+**What the timing missed.** We had tried only one day, which is 1,440 runs. A frame of 20 days makes batches of 10,000 runs, and each stopped a lane's leader for 11 s: `ingest.TrafficMix` walked all of a batch's sections once for each section. It now takes one pass.
