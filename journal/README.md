@@ -7,6 +7,14 @@ The testers, reviewers and developers in these pages were language models. The c
 ## The newest decisions
 
 - [where-time-goes](where-time-goes.md): each step of an epoch at the real size, beside its limit, and what stands in the way.
+- [steady-twins](steady-twins.md): why the real size's slowest parts were cold twins, and racing by spare processors.
+- [reading-ahead](reading-ahead.md): how the reads of the sweep and of cold caches left the epoch's path.
+- [lane-handover](lane-handover.md): what the slowest epochs waited for, and how a lane changes its leader without a pause.
+- [pauses-and-admission](pauses-and-admission.md): working off a pause of T at once.
+- [record-cost](record-cost.md): where a record's time goes at the peak, and why no large item is left.
+- [large-rounds](large-rounds.md): a fourth look at the core, and why `warm` still loses to Flink.
+- [credits-in-bulk](credits-in-bulk.md): an edge between two hubs, and a tally's log of any length.
+- [headroom](headroom.md): how status estimates how much more a cluster can take.
 - [racing](racing.md): twins that compute side by side, when they do, their rival, and the default number of parts.
 - [slow-gateways](slow-gateways.md): how gateways, lanes and a site's gossip leave a machine that stalls or crawls.
 - [two-ways-for-credits](two-ways-for-credits.md): how the credits reach T without any one machine.
