@@ -103,6 +103,20 @@ A change still waits for the whole 4 s, since leaving it puts it in doubt.
 
 **The 21 unanswered questions at the real size were the driver's.** It asked a random node once. It now asks a second if the first is silent or not ready, as the clients do, and the time of both counts. So its figure for unanswered questions cannot be compared with earlier ones.
 
+## A death and a return under load
+
+`experiments/failover/deaths.py VICTIM --rate 2200k --warm-up 22` ran ten nodes on 32 quiet cores at `5d3ee25c`, once for each victim. The rate is about 60% of the peak of 3.3 to 4.2M/s that `af4f4d58` had on `carrier`. This build's own peak was not measured beside it, and may be higher.
+The node is away for 10 s. Each p99 is of the batches that were due in its phase, which for the death is only 12 s, so it is nearly the worst of them.
+
+| Victim | p99 when calm, s | Through the death | Through the return | Slowest question, s |
+|---|--:|--:|--:|--:|
+| `oslo-2` falls silent | 1.13 | 2.85 | 1.99 | 0.7 |
+| `madrid-2` is killed | 1.09 | 2.81 | 1.70 | 0.8 |
+| `singapore-1`, a voter, falls silent | 1.12 | **3.94** | 2.42 | 1.0 |
+
+Nothing was refused, every question was answered, and the sampled counts were right. The goal of 3 s was met twice, and missed at the most distant site. The logs were not kept, so that miss was not traced, and it is not known whether the victim led the voters.
+No older build took turns with this one, so the table shows no change's own gain.
+
 ## What stands in the way
 
 - If ZooKeeper's leader loses power, its followers wait 2 s before they vote, and T and every takeover wait for that. The verdict could start the vote, but only the leader's neighbours have it, and a wrong one would cost an election. The voters' own probes know after 1.2 to 1.5 s, and need another round to learn that no detour is left, so they would gain nothing. This was reasoned, and nothing was built.
