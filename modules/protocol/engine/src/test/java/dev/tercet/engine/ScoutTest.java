@@ -11,7 +11,9 @@ import dev.tercet.model.Edges;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -38,6 +40,14 @@ class ScoutTest {
         try (cluster) {
             Answers.Count count = cluster.call("a-1", engine -> engine.answers().count(Moment.atLeast(lastStamp)));
             assertThat(count.triangles()).isEqualTo(triangles);
+            assertThat(count.edges()).isEqualTo(3L * triangles);
+            List<Long> corners = IntStream.range(0, 750)
+                    .mapToObj(i -> cornerOf(i * triangles / 750) + i % 3)
+                    .toList();
+            assertThat(cluster.call("a-1", engine -> engine.answers().subscribers(corners, Moment.atLeast(lastStamp)))
+                            .subscribers())
+                    .hasSameSizeAs(corners)
+                    .allMatch(row -> row.contacts() == 2 && row.triangles() == 1);
         }
     }
 
@@ -67,12 +77,16 @@ class ScoutTest {
         return cluster.count(Counter.GRAPH_HINTS) - before;
     }
 
+    private static long cornerOf(int triangle) {
+        return (1 + triangle % 3) * 1_000_000L + 3L * triangle;
+    }
+
     /** They share no corner, since a dense graph would soon have only hubs, whose rows get no hints. */
     private void addTriangles(int batches) {
         for (int batch = 0; batch < batches; batch++) {
             Edges records = new Edges(0);
             for (int i = 0; i < 300; i++, triangles++) {
-                long corner = (1 + triangles % 3) * 1_000_000L + 3L * triangles;
+                long corner = cornerOf(triangles);
                 records.add(corner, corner + 1);
                 records.add(corner, corner + 2);
                 records.add(corner + 1, corner + 2);
