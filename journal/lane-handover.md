@@ -102,4 +102,5 @@ Ten lanes' leaders took 0.46M records/s each, for 0.10 cores more of that thread
 
 - About one epoch in twelve waits 80 to 430 ms for a passing stall of some lane's leader or bookie. Confirming on one of the two local copies would hide a third of those machines. It would also leave acknowledged entries on two disks, and a takeover would have to hear both local bookies or the partner.
 - A takeover after a death still takes two trips to the registry and two to the partner. So does the move of a log whose bookie has died.
+- On ten nodes at 2.2M records/s, one run each, the p99 through a lane leader's death was 2.8 s in Oslo and Madrid, with no refusal. It was **3.9 s when Singapore's voter fell silent,** against a goal of 3. We have not traced that run.
 - A new leader's admission begins from a guess, and its connections from small windows.
