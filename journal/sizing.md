@@ -49,6 +49,8 @@ The costs above gave the real size five times the rate that it took, since its m
 The plan advises enough parts to keep a team half idle, wants two cores for each, and gives the least of the three peaks that parts, cores and reads allow. **Each constant rests on one run,** so the plan agrees with those two by construction.
 Both are from before the teams and the reads were made faster. `99ea8706` took 5.26M/s of `settled` on one machine in one run, with a budget of 1 GiB a node, so there the plan is now about a third too low.
 
+**One constant is left.** With steady twins and early reads, the real size [took 12.7M/s](where-time-goes.md#with-steady-twins-reads-ahead-of-the-epochs-and-lanes-that-stay), so a part on disk is no slower than that second row. The plan now takes 230,000 for every part, which was not fitted to that run and is within a fifth of it.
+
 **Bytes between sites.** The plan left out what a shadow copies from its home, and so gave 8.8 bytes a record where runs sent 11.4 to 13.3. With the cost model's 4 bytes for a row of credits it gave 16.0, so a copied row is taken to have 2, which gives 12.6.
 Those bytes are only forecast. The search for a plan still ignores them, since a shadow computes for itself when its link has no room.
 

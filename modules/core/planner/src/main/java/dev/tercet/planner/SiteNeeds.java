@@ -35,8 +35,7 @@ final class SiteNeeds {
     private static final double MICROS_PER_READ = 10;
 
     // A team ends each epoch together, so its parts bound the rate long before its processors do.
-    private static final double RECORDS_PER_S_OF_A_PART_IN_MEMORY = 230_000;
-    private static final double RECORDS_PER_S_OF_A_PART_ON_DISK = 100_000;
+    private static final double RECORDS_PER_S_OF_A_PART = 230_000;
     private static final int CORES_PER_PART = 2;
 
     /** Subscribers also call numbers outside every prefix, which get rows and counts too. */
@@ -141,14 +140,14 @@ final class SiteNeeds {
                 (long) readsPerS(machines),
                 edgesWhenFull,
                 holding(edgesWhenFull + 1).shortage(machines, FULL).orElse("disk"),
-                leastParts(machines));
+                leastParts());
     }
 
     /** The rate of the whole cluster that this site allows, if the records stay of one kind. */
     Deployment.Peak peak(int machines, int parts) {
         double ofCores = machines * (FULL * machine.cores() - CORES_PER_MACHINE) / workingCores(machines);
         double ofReads = FULL * machines * machine.readsPerS() / readsPerS(machines);
-        double ofCounting = Math.min(parts, machines * machine.cores()) / busyParts(machines);
+        double ofCounting = Math.min(parts, machines * machine.cores()) / busyParts();
         double least = Math.min(ofCounting, Math.min(ofCores, ofReads));
         return new Deployment.Peak(
                 (long) (least * recordsPerS),
@@ -156,16 +155,13 @@ final class SiteNeeds {
                 least == ofCounting ? "counting" : least == ofReads ? "reads" : "cores");
     }
 
-    private int leastParts(int machines) {
-        return Math.min(topology.settings().mostParts(), (int) Math.ceil(busyParts(machines) / USABLE_AT_GOAL));
+    private int leastParts() {
+        return Math.min(topology.settings().mostParts(), (int) Math.ceil(busyParts() / USABLE_AT_GOAL));
     }
 
     /** So many parts would have no time to spare. */
-    private double busyParts(int machines) {
-        double ofOne = cacheBytes(machines) < Hosting.REPLICAS_AT_A_SITE * hotFileBytes
-                ? RECORDS_PER_S_OF_A_PART_ON_DISK
-                : RECORDS_PER_S_OF_A_PART_IN_MEMORY;
-        return forecast.shares().get(index) / 2 * recordsPerS / ofOne;
+    private double busyParts() {
+        return forecast.shares().get(index) / 2 * recordsPerS / RECORDS_PER_S_OF_A_PART;
     }
 
     /** Every need grows with the edges, so a bisection finds where the first of them runs out. */
@@ -195,7 +191,7 @@ final class SiteNeeds {
             return Optional.of("memory");
         } else if (readsPerS(machines) > usable * machines * machine.readsPerS()) {
             return Optional.of("reads");
-        } else if (CORES_PER_PART * Math.min(topology.settings().mostParts(), busyParts(machines) / usable)
+        } else if (CORES_PER_PART * Math.min(topology.settings().mostParts(), busyParts() / usable)
                 > (double) machines * machine.cores()) {
             return Optional.of("counting");
         }
