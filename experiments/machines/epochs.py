@@ -10,6 +10,7 @@ import gzip
 import time
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
@@ -50,12 +51,22 @@ class Track:
 Tracks = dict[str, dict[str, Track]]
 
 
+def milestones(lines: Iterable[str]) -> Iterator[str]:
+    """Leaves out those of the scratch cluster on which a node warms up."""
+    warming_up = False
+    for line in lines:
+        if " INFO  WarmUp " in line:
+            warming_up = "Warming up" in line
+        elif " DEBUG Milestone " in line and not warming_up:
+            yield line
+
+
 def read(logs: list[Path], since_s: float, until_s: float) -> Tracks:
-    """What was logged at other times may be of a node's warm-up, or of lanes and parts that are gone."""
+    """What was logged at other times may be of lanes and parts that are gone."""
     tracks: Tracks = defaultdict(lambda: defaultdict(Track))
     for log in logs:
         with gzip.open(log, "rt") if log.suffix == ".gz" else log.open() as lines:
-            for words in (line.split(maxsplit=7) for line in lines if " DEBUG Milestone " in line):
+            for words in (line.split(maxsplit=7) for line in milestones(lines)):
                 moment, _, _, step, epoch, records, own, who = words
                 millis = 1000 * datetime.fromisoformat(moment).timestamp()
                 passing = Passing(millis, int(epoch), log.name.split(".")[0], int(records), int(own))
