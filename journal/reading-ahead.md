@@ -2,7 +2,7 @@
 
 ## The problem
 
-At [the real size](where-time-goes.md#what-stands-in-the-way-now) a part's own work was 75 ms for 15,000 records, and every fifth epoch took 100 ms more for its step of the sweep. A read took 1.9 ms, and the first 90 s had a p99 of 11 s. The machines were five sixths idle.
+At [the real size](where-time-goes.md#what-seemed-to-stand-in-the-way) a part's own work was 75 ms for 15,000 records, and every fifth epoch took 100 ms more for its step of the sweep. A read took 1.9 ms, and the first 90 s had a p99 of 11 s. The machines were five sixths idle.
 That run's logs show two separate costs (measured, medians of half a minute at 2M records/s).
 
 | Minutes under load | Records | Own work, ms | With a step of the sweep |

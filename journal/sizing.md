@@ -39,7 +39,7 @@ Its formula for reads would add about 7 cores, which is still just over a quarte
 
 ## The peak
 
-The costs above gave the real size five times the rate that it took, since its machines [are five sixths idle at their peak](where-time-goes.md#what-stands-in-the-way-now). A team ends each epoch together, so the rate of one part is the limit.
+The costs above gave the real size five times the rate that it took, since its machines [are five sixths idle at their peak](where-time-goes.md#what-seemed-to-stand-in-the-way). A team ends each epoch together, so the rate of one part is the limit.
 
 | A part takes | Records/s | Fitted to |
 |---|--:|---|

@@ -167,12 +167,7 @@ So at 2M/s the typical epoch takes twice the limit, and the slowest 1% six times
 | A lane's seal | 9% | 3% |
 | A part with more records | 1% | 0% |
 
-## With steady twins, reads ahead of the epochs and lanes that stay
-
-**Once twins stay warm and race under load, rows are read before their epoch, and lanes leave only a machine that holds them up, is the p99 near 1.6 s at 2M/s? Are 6M/s all taken, also through a loss of power and a lost disk?**
-A site of 24 machines, caches on real disks, and a lost disk of 17 GB exist only on the rented machines, so it takes the same 120.
-
-## What stands in the way now
+### What seemed to stand in the way
 
 The machines are five sixths idle at the peak, so this is still a matter of how they coordinate. These are in the order of their likely gain. The figures are measured, and the cures are guesses.
 
@@ -185,3 +180,70 @@ The machines are five sixths idle at the peak, so this is still a matter of how 
 6. **A read takes 1.9 ms,** twenty times as long as on an idle disk, since an epoch asks for all of its pages at once.
 
 This run cost 170 core-hours.
+
+**Three of those six were wrong.** An epoch has no fixed price of 60 ms, and a leader did use all its cores: the slowest parts were [twins with cold caches](steady-twins.md). Publishing was timed from a part's first tally at any site, and took [165 to 235 ms](lane-handover.md) from the last one at a home site. The slow reads are only [the queue of one batch](reading-ahead.md).
+
+## With steady twins, reads ahead of the epochs and lanes that stay
+
+**Once twins stay warm and race under load, rows are read before their epoch, and lanes leave only a machine that holds them up, is the p99 near 1.6 s at 2M/s? Are 6M/s all taken, also through a loss of power and a lost disk?**
+A site of 24 machines, caches on real disks, and a lost disk of 17 GB exist only on the rented machines, so it takes the same 120.
+
+This is `a15bb063` with seed 10 and default settings. The hosts took 0.2 cores on average, as in the run before, and over one from a single machine. **The p99 at 2M/s is 1.4 s. 6M/s were all taken for 15 minutes through both faults, but with a p99 of 2.2 s, where the goal is 2.**
+It is one run with all those changes together, so it does not say what each gained. It has not been shown on crowded hosts.
+
+| Offered | Seconds | Taken, M/s | Refusals | Record to answer: median, p99, s | Oldest T, s | Copies between sites |
+|---|--:|--:|--:|--:|--:|--:|
+| Up to 2M/s, from cold caches | 90 | 1.93 | 61 | 1.09, 5.37 | 2.2 | 2.27 |
+| 2M/s | 240 | All | 0 | 0.92, 1.38 | 2.0 | 2.25 |
+| Up to 6M/s, at once | 90 | 5.74 | 0 | 1.06, 1.98 | 2.0 | 1.94 |
+| 6M/s, with two faults | 900 | All | 0 | 0.98, 2.23 | 3.5 | 1.85 |
+| Up to 14M/s | 75 | 12.7 | 0 | 1.46, 3.80 | 4.7 | 1.96 |
+
+`tercet verify` found all 384,348 counts right, of the whole graph and the watched subscribers, while 380 million edges arrived and 145 million departed. No question went unanswered, but the driver now asks a second node, which it did not before.
+
+**The faults.** Four minutes in, the leader of a lane at the busiest site lost power, and started 20 s later. Its lane was taken over in 0.4 s, and the slowest record of those 20 s took 3.1 s to reach an answer. One acknowledgement took 15 s and one answer 9 s, which we did not trace. Its disk did not drop unsynced writes.
+Three minutes later a machine lost power and its disk, and started empty after 15 s. It had copied both of its graphs after under three minutes.
+
+| Step | Of | At 2M/s, the typical epoch: half, 90%, last, ms | The slowest 1% | At 6M/s, the typical epoch | The slowest 1% | Offered 14M/s, the typical epoch | Limit |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Sealed | 10 lanes | 106, 190, 190 | 159, 208, 208 | 113, 207, 207 | 163, 287, 287 | 116, 220, 220 | 165 |
+| Begun | 60 parts | 278, 309, 318 | 313, 460, 508 | 280, 312, 327 | 424, 873, 895 | 305, 399, 408 | 290 |
+| Closed | 60 parts | 307, 338, 349 | 392, 526, 535 | 331, 373, 389 | 474, 1,150, 1,166 | 511, 613, 639 | 330 |
+| Tallied, at any site | 60 parts | 397, 412, 431 | 584, 605, 620 | 428, 447, 483 | 1,185, 1,217, 1,281 | 665, 695, 743 | 455 |
+| Published | | **733** | **1,084** | **767** | **1,528** | **1,013** | **630** |
+
+So the typical epoch takes 1.2 times the limit at both rates, and the slowest 1% takes 1.7 and 2.4 times. The limit for the tallies is that of the furthest one, which is why the first can beat it. The highest rate is a quarter of what the disks allow.
+
+| A machine's time: the mean, and the most | At 2M/s | At 6M/s, in the last six minutes | Offered 14M/s |
+|---|--:|--:|--:|
+| Computing: cores that the node used, of four | 0.54, 0.88 | 0.93, 1.51 | 1.42, 2.25 |
+| Cores that its host took | 0.20, 1.02 | 0.18, 1.26 | 0.15, 1.74 |
+| Sending, MB/s | 5.9, 17 | 14, 38 | 27, 78 |
+| On disk: share of the time with a request in flight | 16%, 24% | 27%, 41% | 39%, 58% |
+| Reads a second | 5,400, 8,000 | 14,000, 25,000 | 30,000, 50,000 |
+| Its leaders, in percent of one: their own work | 11 | 17 | 39 |
+| Waiting for their teams' letters | 6, 9 | 10, 22 | 23, 53 |
+| Waiting for the lanes | 84, 87 | 73, 80 | 41, 60 |
+
+The machines now wait mostly for the next epoch, as they should. At 2M/s the nodes use 65 of the 480 cores.
+
+| The longest stretch in the slowest tenth of the epochs | At 2M/s | At 6M/s | Offered 14M/s |
+|---|--:|--:|--:|
+| The way from the first tally to a published T | 90% | 62% | 0% |
+| A team's wait for its earlier epochs | 1% | 15% | 100% |
+| A part on a slower machine | 0% | 14% | 0% |
+| A lane's seal, or its records' way to a part | 9% | 9% | 0% |
+
+Lanes changed their leader three times without a fault, by handovers, and logs moved 27 times in 24 minutes. Status put the capacity at 8.7 to 10M/s while 6M/s ran, which is 21 to 31% under the 12.7M/s that followed.
+
+## What stands in the way now
+
+The figures are measured, and the cures are guesses.
+
+1. **A part whose twins are both hindered still holds a team for seconds.** Nodes were judged slow 35 times. The worst ten seconds at 6M/s came when a node at Virginia was slow, just after its twin's machine had spent 10 s on loading the graph of a shadow's part. Both twins were behind, and T was 3.4 s old. A machine whose twin is slow should take on no such work.
+2. **Acknowledgements pause for about a second now and then.** In the first four minutes at 6M/s, Oslo's driver saw one over 0.7 s in 14 of 48 spans of five seconds, and in 5 of the 132 after its lane's leader had changed. Admission, the bookies' syncs and the driver itself are all possible causes.
+3. **A cold start** has a p99 of 5.4 s, and 61 refusals in its first 20 s.
+4. **At 14M/s one part was full.** Its leader computed for 80% of the time, on a machine that had been judged slow before, while the mean was 35%. More parts would spread that, at the price of racing.
+5. **The disks are nearly full.** At 6M/s the free space fell from 7.3 to 5.4 GB on average, and status gave single machines 20 minutes. So a whole busy hour is unproven on these disks.
+
+This run cost 284 core-hours.
