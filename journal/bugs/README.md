@@ -115,6 +115,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## The graph, the tallies and their files
 
+- [A damaged shard began a false dispute](damage-began-a-false-dispute.md)
 - [A storing replica looped for ever](sums-ran-past-the-log.md)
 - [A backfill raised alerts without a warning when its node stopped](backfill-marked-too-late.md)
 - [After a start, the caches took the room of tallies that were still loading](caches-took-the-room-of-tallies.md)
@@ -296,6 +297,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Alerts and questions
 
+- [Small rings are missed while the network grows fast](small-rings-amid-growth.md) (**open**)
 - [One bad sector stopped all reads on a node](group-unanswered-after-damage.md)
 - [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md)
 - [The network's growth hid a ring](../rings-amid-growth.md)
@@ -382,6 +384,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Clients, files and Kafka
 
+- [Debezium's topics got wrong dates, or stopped the source](debezium-was-misread.md)
 - [The Kafka source read the times of calls, and did not send them](kafka-dropped-the-call-times.md)
 - [Any server that said 200 acknowledged a batch](any-200-was-an-acknowledgement.md)
 - [Clients stayed at an isolated node, and showed its old counts](clients-stayed-at-an-isolated-node.md)
