@@ -73,6 +73,25 @@ The heap's change does nothing for a real node, which always had its whole heap.
 
 The compiler's two rows are single runs of three nodes on four cores, against a third node as a control.
 
+## The whole, against the release
+
+Each build ran its own `bin/suite RUN --depth sample` on 32 cores, in turn, after the machine's memory had been touched once. `a15bb063` has many other changes too. Every run with figures was recounted for a sample, and was right.
+The host took over a core during the release's first turn.
+
+| Run | Figure | `3cb1708c` | `a15bb063` | Ratio of the medians | Goal |
+|---|---|--:|--:|--:|--:|
+| `young` | M records/s | 2.90, 3.16, 3.62 | 4.60, 4.55, **failed** | 1.45 | 1.7 |
+| | µs a record | 7.2, 6.6, 6.7 | 5.1, 5.0 | 0.75 | |
+| | Oldest T, s | 7.2, 8.7, 6.7 | 8.6, 8.0 | | |
+| `paced` | Busy cores | 13.4, 14.0, 13.5 | 10.2, 10.5 | 0.77 | 0.55 |
+| | p99, s | 1.21, 1.11, 1.16 | 1.08, 1.10 | 0.94 | 1 |
+| | Copies between sites | 1.46, 1.56, 1.54 | 2.07, 2.07 | 1.34 | 3 copies |
+
+Against the release's best run, which had the quietest host, `young` has 1.26 times the rate.
+
+**The newer build's third turn failed, and we do not know why.** `bin/suite` said only that a command had failed, and our wrapper lost its errors. The turn was cut off after six minutes, in which it had used under five cores on average.
+That would fit a `cluster up` which waited its five minutes in vain. Sixteen further starts of that build on another such machine all succeeded, in 39 to 50 s. They took the time that was meant for `kronecker`, `hubs` and `settled`, which were not run, and nor was `uneven`.
+
 ## The fixed cost
 
 Nothing was changed. A new profile of ten nodes at 5,000 records/s is as flat as [the last](hand-offs.md). Without the compiler, lanes and BookKeeper have 19%, the network 19% and ZooKeeper 11%.
