@@ -118,9 +118,48 @@ It now demands the exact figure until edges can expire. After that, where it use
 | The same to `94469532` | 8,222 counts were right, and nothing was refused |
 | 12 of the scripts for older bugs | All kept their promise, six of them once they ran `tercet found`. Over a hundred were not run, for lack of cores |
 
-Tests were tightened too. `ScrubTest` demands that every damaged file is found, and `WideDamage` works out by itself what two sites hold. Nine more known bugs' tests assert today's bound, though that of `SlowMoveTest` was first set too low. Those of `ClockFaultTest`, `LostLaneEndTest`, `DeadlineTest`, `ReceiptsTest`, `SpillRoomTest` and `ReplicatedLogTest` have none, nor has one each in `UnweighedBatchesTest` and `NarrowUplinkTest`.
+Tests were tightened too. `ScrubTest` demands that every damaged file is found, and `WideDamage` works out by itself what two sites hold. Nine more known bugs' tests assert today's bound, though that of `SlowMoveTest` was first set too low. The rest got theirs [later](#the-checks-of-handovers-bulk-credits-and-early-reads).
 Of the tests that the redesigns changed, one is looser: the heap's account no longer bounds the sum of `Outbox` and `Referee`. And `ErrorChecks` allows a conflict throughout a run with an upgrade.
 `LateRetirementTest` now needs machines twice as slow to show its bug, and no test keeps the old scene. Two tests of the sweep's use of half pages went with that use.
+
+### The checks of handovers, bulk credits and early reads
+
+Each run had four cores, no optimizing compiler, and three sites. **No batch was lost, every count was exact, and T never went back.**
+The *small* builds are those above, and also send credits in bulk from 200 rows (1,000 from `2a029759`). From `554684c5` they race and read early whatever the processors' load, also with a cache of 32 kB. In the runs *beyond memory*, each node had 6 to 8 MB for its graphs and tallies, and edges expired after 130 to 170 s. In the first of them one node had 27 MB of graph files and 0.3 MB of cache.
+
+| Commit | Build, nodes a site | Records/s | Faults | Seed | Answers recounted | Broken |
+|---|---|--:|---|--:|--:|---|
+| `af4f4d58` | Default, 2 | 12,000 | Beyond memory; stops and stalls of lanes' leaders | 9401 | 21,353 | 41 (21 s): the cores could not count that load |
+| `95d8a14e` | Small, 2 | 2,000 | Retention; twins. Interrupted | 9402 | 16,205 | **44: nodes halted**, see below |
+| `05b28086` | Small, 2 | 1,500 | Retention; handovers of lanes, with stalls and deaths in them | 9403 | 10,700 | None |
+| `63b65c94` | Default, 3 | 1,500 | Handovers; takeovers | 9404 | 21,126 | None |
+| `4209199c` | Default, 2 | 5,000 | Beyond memory; slow, paused and killed twins, and old disks | 9405 | 16,918 | None |
+| `554684c5` | Small, 2 | 3,000 | Beyond memory. Interrupted before any fault | 9406 | 13,773 | 29 (36 s), 35 and 41, on saturated cores. The tallies were behind, probably since most epochs went in bulk |
+| `2a029759` | Small, 2 | 1,500 | Beyond memory; twins and empty disks, with 11,774 hints and 33 races | 9407 | 18,813 | None |
+| `13731ecb` | Default, 2 | 1,500 | Batches of 60,000; slow nodes, deaths, partial and one-way partitions | 9409 | 16,274 | 29 (19.7 s) and 32, while one of the three voters was dead and the link between the others was cut |
+| `d625c05b` | Default, 2 | 1,000 | Retention of 40 s; twins; handovers. The whole test suite ran beside it | 9411 | 19,390 | **111 and 270**, by one edge of one alert, see below |
+
+Few of the handovers ran to their end, since most were disturbed on purpose: three each in seeds 9403 and 9411, and two in seed 9404. The others became takeovers. A run with five sites (seed 9410) was stopped before its first fault, so **these changes were not checked with five sites**.
+
+| Bug that was found | Fix |
+|---|---|
+| A reader that asked for credits in bulk too early made their replica delete the file that it was writing. Parts restarted 51 times in one run, most of them with no fault | `856239e3` |
+| A large entry of a tally that was not the last of its message went as a bare header, and halted the node that got it. It took limits that a shipped build does not have | `856239e3` |
+| A batch with the calls of 10,000 minutes stopped its lane's leader for 11 s, and then the neighbour. The count of the traffic's classes walked all sections once for each section, and so was also too high | `3dd026cd`. The same 60,000 calls then took 2.8 s to save, where they had taken 20.6 s |
+| An alert showed no `first_seen` for an edge that had one, and kept none after an earlier call. Its scan ran about 16 s late, and the edge was by then 56 s old. From reading, a scan takes its links from its own moment but their dates from the present T (`CountedGraph.epochForDates`), at which that edge had expired | **Open**, and without a test. Reading a missing date again at the scan's own moment should cure it |
+
+| Trial | Result |
+|---|---|
+| `bin/upgrade-under-load` from `3cb1708c` to `03b44212`, at 4,000 records/s | 6,641 counts were right, and nothing was refused |
+| The same to `d625c05b` | 5,868 counts were right, and nothing was refused |
+| `end-dispute` at `d625c05b`, with a forged graph on one node | It went as [before](#the-checks-of-racing-twins-and-sketches), and all 194 answers were right. A dispute between racing twins was not tried on real processes |
+| Three published graphs, as dated frames from Python, with a node killed | Their counts, their top 20 and the dates of all 116,556 edges were right |
+| 99 files for `count`, as TGF and pandas write them, at `b7dbd53a` | No TGF file was miscounted. A header `0,1` in the middle of a file still is, and so is `0 1` below an empty first line. A first line with the numbers of vertices and edges was too, which `9dec3839` mends |
+| 26,581 valid numbers with a doubled code, a trunk prefix or a stray 0, in Python and in the command | Python saved 49 as somebody else that the command refuses, all with a stray 0 after +39 or +268. After `9dec3839` it saved none |
+| 42 more of the scripts for older bugs, at `af4f4d58` to `d625c05b`: those about files, and all but one of the rest about losses through the cluster and its tools | All kept their promise. 89 have still not been run, nor has any part of `bin/test --full` |
+
+Every test of a known bug now asserts a bound, or that the bug ends with its cause. `ErrorChecks` excuses a conflict after an upgrade only until the node has been in a whole cluster for 5 s.
+A second reading of the other changed tests found these looser, and they were left so. `RowSetTest` bounds the mean of 200 rows for 100 multipliers, where it bounded one row for 1,000. `ReplicatedLogTest` lets a successor hear of a lost disk before it takes over. `ReliefTest` no longer shows that trials resume. No test says that a lane stays put after a move, since that rule has gone. `DeploymentTest` allows the planned peak 20% around its measure, where it allowed 10%. `LostLaneRecordsTest` stops counting earlier, so no test keeps the listed refusal of `accept-loss` after a restart of all nodes.
 
 ### Tests that had become weaker
 
