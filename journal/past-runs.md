@@ -3,6 +3,19 @@
 This page keeps the runs from `95b56b5` on, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
 "Now" and "target" are those of each run's time. The workload `aged` and the class `Preload` have since given way to [`settled`](settled.md), so those commands need a checkout of `7af7dd32`.
 
+## An early build of format 11
+
+**Against the last release.** The newer build had only two turns, and the host took 1.1 cores during the release's first `young`. Every goal here is missed, except those for the p99 and the copies of `paced`.
+
+| Run | Figure | `3cb1708c` | `94469532` | Ratio | Goal |
+|---|---|--:|--:|--:|--:|
+| `young` | M records/s | 2.92, 3.09, 3.30 | 4.16, 3.53 | 1.24 | 1.7 |
+| `kronecker` | M records/s | 0.56, 0.49 | 0.80, 0.75 | 1.48 | 2 |
+| | Copies between sites, **which rose**; broadcasting is 4 | 4.8, 4.6 | 6.1, 7.0 | 1.39 | |
+| `paced`, at 2M/s | Busy cores | 14.2, 14.6, 14.7 | 11.1, 10.9 | 0.75 | 0.55 |
+| | p99 from record to answer, in seconds | 1.12, 1.11, 1.08 | 1.14, 1.08 | 1.00 | 1 |
+| | Copies between sites, **which rose** | 1.50, 1.55, 1.46 | 2.10, 2.07 | 1.39 | 3 copies |
+
 ## The builds of formats 9 and 10
 
 These tables compare builds on the way to `3cb1708c`, here called the last release, with `7af7dd32`, the release of format 8. The method is that of [the performance page](../docs/performance.md#on-one-machine).
