@@ -108,3 +108,8 @@ None was built. A link that would be over 70% full already makes its shadow comp
 - In a cluster, applying is now the second stage, since shadows do it too.
 - Nothing here gained on `hubs`, whose cost is in searching the hubs' slices. Its peak was not timed.
 - Large rounds were not timed by themselves in a cluster, nor tried on a node that leads many parts with a heap of just over 2 GB.
+
+## In turn with the release
+
+Three turns of `bin/suite kronecker --depth sample` gave 0.97, 1.41 and 1.33M records/s at `5a194639`, against 0.50, 0.57 and 0.59 at `3cb1708c`. Every recount was right.
+But a record crossed between sites 6.9, 6.8 and 5.9 times, against 4.6, 5.0 and 4.2. **So the single profiled run with 4.34 copies misled us,** and that regression stands. We guess that its shadows computed, and that these copied.
