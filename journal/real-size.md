@@ -173,6 +173,10 @@ The watched subscribers were recounted, and all 85,908, 82,312 and 118,980 count
 **Growth.** Thirty nodes joined after a minute at 3M/s. The 63 moves took 16 s, since the graph was so young. Nothing was refused, and the p99 of that half minute was 2.9 s. At the peak afterwards every node was busy, with 1.9 to 3.4 cores.
 It reached 78% of the rate of a cluster that was founded on forty, over a shorter time. It keeps four parts, so each node has one leader, and Madrid's were idle for only 5% to 20% of the time.
 
+## Ten machines and forty, after the redesign
+
+**With racing twins, a shadow that copies and rewrites that are spread out, do 40 machines of eight cores take 30M records/s of `carrier`, and 3.5 times what ten take? If not, what do they wait for?** One machine has too few cores for either, so this takes the same ten and forty.
+
 ## Not run
 
 A hundred billion edges wait until 30 billion meet their goals. No export or rolling restart was timed at this size. The forty machines had no faults, and we did not look for their highest rate without refusals.
