@@ -177,6 +177,8 @@ It reached 78% of the rate of a cluster that was founded on forty, over a shorte
 
 **With racing twins, a shadow that copies and rewrites that are spread out, do 40 machines of eight cores take 30M records/s of `carrier`, and 3.5 times what ten take? If not, what do they wait for?** One machine has too few cores for either, so this takes the same ten and forty.
 
+They took less than the release had, on hosts that were more crowded. **Is that the hosts or the build?** Only turns on the same machines can tell, and ten are enough for it.
+
 ## Not run
 
 A hundred billion edges wait until 30 billion meet their goals. No export or rolling restart was timed at this size. The forty machines had no faults, and we did not look for their highest rate without refusals.
