@@ -30,9 +30,9 @@ A call from days ago counts too. If it lowers the edge that seemed to close a tr
 
 ## Open alerts
 
-An alert is checked if two of its members are ends of lowered edges, or if it has just grown or been reopened. Its dates are then read from the graph, so the list is only a hint. If the list is too long or a part is silent, and after a failover, all open alerts are checked in turn. That also mends the alerts that an older release has left.
+An alert is checked if two of its members are ends of lowered edges, or if it has just been raised, grown or been reopened. Its dates are then read from the graph, so the list is only a hint. If the list is too long or a part is silent, and after a failover, all open alerts are checked in turn. That also mends the alerts that an older release has left.
 
-An edge that has expired and one whose first call is over 90 days old both have no date. So those are looked up once more, and only the second kind changes.
+An edge that has expired keeps its date in the alert, while one whose first call is over 90 days old loses it. The look-up [tells the two apart](bugs/alert-dated-an-edge-after-it-had-left.md).
 
 The reason is written anew from the alert's own links. It loses the sentences about the rest of the network and about other contacts, which were true only at the time. The score stays, since lists are paged by it. An earlier verdict shares its links with the alert, and now keeps a copy of those that have changed.
 

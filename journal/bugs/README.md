@@ -298,6 +298,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## Alerts and questions
 
 - [Small rings are missed while the network grows fast](small-rings-amid-growth.md) (**open**)
+- [An alert dated an edge after that had left](alert-dated-an-edge-after-it-had-left.md)
 - [One bad sector stopped all reads on a node](group-unanswered-after-damage.md)
 - [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md)
 - [The network's growth hid a ring](../rings-amid-growth.md)

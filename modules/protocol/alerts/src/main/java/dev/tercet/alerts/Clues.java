@@ -93,7 +93,7 @@ final class Clues {
     List<Lead> best(long stamp, Pace pace, int mostRows) {
         List<List<Link>> pairs = offload.run(
                 () -> unchecked.stream().limit(tuning.clues).map(Lead::pairsOf).toList());
-        Iterator<Link> dated = graph.dated(
+        Iterator<Link> dated = graph.datedPairs(
                         stamp, pairs.stream().flatMap(List::stream).toList())
                 .iterator();
         return offload.run(() -> {

@@ -16,20 +16,16 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.query.Answerer;
 import dev.tercet.query.Contacts;
-import java.util.HashSet;
+import dev.tercet.reads.GraphCalls.EdgeDates;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The cluster's own graph, reached by the queries that analysts use. */
 final class CountedGraph implements Graph {
-    private static final int NUMBERS_AT_ONCE = 500;
-
     private final Scheduler scheduler;
     private final AlertTuning tuning;
     private final long cluesTimeoutMillis;
@@ -160,31 +156,44 @@ final class CountedGraph implements Graph {
         return inherited.restore(stamp, asStored(stamp, links));
     }
 
-    /** Like {@link #dated}, by the graph alone. */
-    List<Link> asStored(long stamp, List<Link> links) {
-        Edges edges = new Edges(links.size());
-        links.forEach(link -> edges.add(link.low(), link.high()));
-        int[] dates = answerer.contacts().datesOf(edges, epochForDates(stamp));
-        return IntStream.range(0, dates.length)
-                .mapToObj(i -> links.get(i).withDate(Dates.keptAt(stamp).fade(dates[i])))
-                .toList();
+    @Override
+    public List<Link> datedPairs(long stamp, List<Link> pairs) {
+        return inherited.restore(stamp, withDates(stamp, pairs, datesOf(pairs, epochForDates(stamp))));
     }
 
-    /** Those of the links that are there. The links of one group should come together. */
-    Set<Link.Ends> present(long stamp, List<Link> links) {
-        Set<Link.Ends> found = new HashSet<>();
-        Set<Long> numbers = new TreeSet<>();
-        for (int i = 0; i < links.size(); i++) {
-            numbers.addAll(List.of(links.get(i).low(), links.get(i).high()));
-            if (numbers.size() >= NUMBERS_AT_ONCE || i == links.size() - 1) {
-                long[] ascending = numbers.stream().mapToLong(number -> number).toArray();
-                Edges edges = answerer.contacts().among(ascending, epochForDates(stamp));
-                IntStream.range(0, edges.size())
-                        .forEach(at -> found.add(Link.Ends.of(edges.first(at), edges.second(at))));
-                numbers.clear();
-            }
+    /**
+     * Like {@link #dated}, by the graph alone. Dates are read later than the stamp, and by then an edge may have left, or
+     * left and come back. Such a link is read again at the stamp. One that was not there either keeps the date that it has.
+     */
+    List<Link> asStored(long stamp, List<Link> links) {
+        long own = state.record().settings().epochAt(stamp);
+        long later = epochForDates(stamp);
+        int[] dates = datesOf(links, later);
+        List<Integer> left = IntStream.range(0, later > own ? dates.length : 0)
+                .filter(i -> dates[i] == EdgeDates.ABSENT
+                        || Dates.stampOf(dates[i]) > links.get(i).arrivedBy(stamp))
+                .boxed()
+                .toList();
+        if (!left.isEmpty()) {
+            int[] again = datesOf(left.stream().map(links::get).toList(), own);
+            IntStream.range(0, again.length).forEach(i -> dates[left.get(i)] = again[i]);
         }
-        return found;
+        return withDates(stamp, links, dates);
+    }
+
+    private int[] datesOf(List<Link> links, long epoch) {
+        Edges edges = new Edges(links.size());
+        links.forEach(link -> edges.add(link.low(), link.high()));
+        return answerer.contacts().datesOf(edges, epoch);
+    }
+
+    private static List<Link> withDates(long stamp, List<Link> links, int[] dates) {
+        Dates kept = Dates.keptAt(stamp);
+        return IntStream.range(0, dates.length)
+                .mapToObj(i -> dates[i] == EdgeDates.ABSENT
+                        ? links.get(i)
+                        : links.get(i).withDate(kept.fade(dates[i])))
+                .toList();
     }
 
     /** The later the moment, the more first calls are known, and the less of the logs has to be read to get there. */

@@ -39,6 +39,11 @@ interface Graph {
     /** The links from some random numbers to larger ones, without stamps or dates. */
     List<Link> sample(long stamp);
 
-    /** The same links, in the same order, with the dates of their first calls. One that is not there gets none. */
+    /** The same links, which were there at the stamp, in the same order and with the dates of their first calls. */
     List<Link> dated(long stamp, List<Link> links);
+
+    /** The same for pairs that may not be linked. Those get no date, and nor need one whose edge has left since. */
+    default List<Link> datedPairs(long stamp, List<Link> pairs) {
+        return dated(stamp, pairs);
+    }
 }

@@ -77,6 +77,11 @@ record Link(long low, long high, long stamp, int date) {
         return Dates.live(Dates.of(stamp)) == date;
     }
 
+    /** The latest stamp at which it can have arrived, if it was there at this one. */
+    long arrivedBy(long seen) {
+        return stamp == OLD ? seen : stamp;
+    }
+
     long calledAt() {
         return arrivedAtOnce() ? stamp : minute();
     }

@@ -1,10 +1,8 @@
 package dev.tercet.alerts;
 
-import dev.tercet.api.Alerts;
 import dev.tercet.model.Dates;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.tuning.AlertTuning;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,8 +16,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the dates in the alerts that have no verdict at those of the graph. It checks the alerts whose members have had
- * a date lowered. Whenever it cannot tell which those are, as when it begins, it goes through them all.
+ * Keeps the dates in the alerts that have no verdict at those of the graph. It checks the alerts that are new or have
+ * changed, and those whose members have had a date lowered. Whenever it cannot tell which those are, as when it begins,
+ * it goes through them all.
  */
 final class OpenAlerts {
     private static final Logger LOG = LoggerFactory.getLogger(OpenAlerts.class);
@@ -117,10 +116,8 @@ final class OpenAlerts {
             if (alert.isClosed()) {
                 continue;
             }
-            // One that was closed has missed what was lowered meanwhile, and one that has grown may have a part's
-            // dates.
-            Change last = page.changes().get(i).getLast();
-            if ((last.position() > seenPosition && last.what() != Alerts.Happening.RAISED)
+            // Whatever has changed it may have brought dates from before a lowering that has been dealt with.
+            if (page.changes().get(i).getLast().position() > seenPosition
                     || alert.members().stream().filter(lowered::contains).count() > 1) {
                 due.add(alert.id());
             } else if (beginsRound) {
@@ -134,20 +131,13 @@ final class OpenAlerts {
         Dates shown = Dates.shownAt(stamp);
         List<Link> stored = graph.asStored(stamp, links);
         Map<Link, Link> earlier = new HashMap<>();
-        List<Link> undated = new ArrayList<>();
         for (int i = 0; i < links.size(); i++) {
             Link now = stored.get(i);
             if (Dates.stampOf(shown.fade(now.date()))
                     < Dates.stampOf(shown.fade(links.get(i).date()))) {
                 earlier.put(links.get(i), now);
-                if (now.date() == Dates.NONE) {
-                    undated.add(links.get(i));
-                }
             }
         }
-        // An edge that has expired has no date either, and stays in the alert as it was.
-        Set<Link.Ends> present = graph.present(stamp, undated);
-        undated.stream().filter(link -> !present.contains(link.ends())).forEach(earlier::remove);
         return earlier;
     }
 }

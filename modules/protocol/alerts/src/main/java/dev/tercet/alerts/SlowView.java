@@ -18,9 +18,16 @@ record SlowView(Graph real, Consumer<Link.Ends> onClue) implements Graph {
 
     @Override
     public List<Link> dated(long stamp, List<Link> links) {
-        return real.dated(stamp, links).stream()
-                .map(link -> link.withDate(squeezed(link, stamp)))
-                .toList();
+        return squeezed(real.dated(stamp, links), stamp);
+    }
+
+    @Override
+    public List<Link> datedPairs(long stamp, List<Link> pairs) {
+        return squeezed(real.datedPairs(stamp, pairs), stamp);
+    }
+
+    private static List<Link> squeezed(List<Link> links, long stamp) {
+        return links.stream().map(link -> link.withDate(squeezed(link, stamp))).toList();
     }
 
     private static int squeezed(Link link, long stamp) {

@@ -886,6 +886,78 @@ class AlertsTest {
         assertThat(ask("c-1", alerts -> alerts.get(1)).edges()).isEqualTo(before.edges());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoThoseThatExpireBeforeTheScanReadsThem(boolean theyComeBack) {
+        topology = Topologies.of(3, 2, Settings.DEFAULT.withForgetting(60, 800));
+        start(20);
+        List<Long> members = ring(0, 40);
+        long first = save(couples(members));
+        world.runFor(55_000);
+        while (edgesAt(Moment.LATEST) == 20) {
+            world.runFor(100);
+        }
+
+        world.cutSite(2);
+        Edges others = new Edges(0);
+        for (int one = 0; one < 40; one++) {
+            for (int other = 0; other < one / 2 * 2; other++) {
+                others.add(members.get(one), members.get(other));
+            }
+        }
+        long formed = save(others);
+        world.runFor(8_000);
+        long last = save(theyComeBack ? couples(members) : Edges.wrap(1, 1));
+        world.heal();
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(edgesAt(Moment.asOf(last - 1_000))).isLessThan(edgesAt(Moment.asOf(formed + 2_000)));
+        assertThat(ask("c-1", alerts -> alerts.get(1)).edges())
+                .filteredOn(edge -> edge.stamp() < formed)
+                .isNotEmpty()
+                .map(Alerts.Edge::firstSeen)
+                .containsOnly(first / 60_000 * 60_000);
+    }
+
+    private long edgesAt(Moment moment) {
+        return world.machine("b-2")
+                .call(() -> engines.get("b-2").answers().count(moment))
+                .edges();
+    }
+
+    /** The node is paused with cases at every stage, so it has read the edges of some and has not saved them. */
+    @Test
+    void aCaseFollowsADateThatWasLoweredWhileItWasBeingOpened() {
+        start(20);
+        List<Long> pair = ring(0, 2);
+        long earlier = save(couples(pair)) / 60_000 * 60_000 - HOUR_MILLIS;
+        world.runFor(SCANNED_MILLIS);
+        Machine opener = world.machine("c-2");
+        List<CompletableFuture<Alerts.Details>> openings = new ArrayList<>();
+        for (int i = 0; i < 40; i++) {
+            openings.add(
+                    opener.start(() -> engines.get("c-2").alerts().open(new Alerts.Case(pair, null, null), "nils")));
+            world.runFor(10);
+        }
+        opener.pause();
+        saveAt(earlier, couples(pair));
+        world.runFor(SCANNED_MILLIS);
+        int savedBefore = list("b-2").size();
+        opener.resume();
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(openings)
+                .filteredOn(opening -> !opening.isCompletedExceptionally())
+                .map(opening -> world.await(opening).edges().getFirst().firstSeen())
+                .filteredOn(firstSeen -> firstSeen > earlier)
+                .hasSizeGreaterThan(savedBefore);
+        assertThat(list("b-2"))
+                .flatMap(alert -> ask("c-1", alerts -> alerts.get(Long.parseLong(alert.id())))
+                        .edges())
+                .map(Alerts.Edge::firstSeen)
+                .containsOnly(earlier);
+    }
+
     @Test
     void aVerdictKeepsTheDatesThatItRestedOnThoughItsAlertFollowsOnceItIsReopened() {
         start(20);

@@ -72,11 +72,16 @@ final class DutyRows {
 
     /** The {@link Dates} of edges whose classes the duty holds, in the order given. Each is read at its smaller end. */
     int[] dates(long[] ends) {
+        return dates(ends, Dates.NONE);
+    }
+
+    /** @param absent stands for an edge that is not there */
+    int[] dates(long[] ends, int absent) {
         SortedMap<Long, SortedMap<Long, Integer>> bySmaller = read.offload(() -> {
             SortedMap<Long, SortedMap<Long, Integer>> edges = new TreeMap<>();
             for (int i = 0; i < ends.length; i += 2) {
                 edges.computeIfAbsent(Math.min(ends[i], ends[i + 1]), _ -> new TreeMap<>())
-                        .put(Math.max(ends[i], ends[i + 1]), Dates.NONE);
+                        .put(Math.max(ends[i], ends[i + 1]), absent);
             }
             return edges;
         });
@@ -93,7 +98,7 @@ final class DutyRows {
             }
             return IntStream.range(0, ends.length / 2)
                     .map(i -> Objects.requireNonNull(bySmaller.get(Math.min(ends[2 * i], ends[2 * i + 1])))
-                            .getOrDefault(Math.max(ends[2 * i], ends[2 * i + 1]), Dates.NONE))
+                            .getOrDefault(Math.max(ends[2 * i], ends[2 * i + 1]), absent))
                     .toArray();
         });
     }

@@ -59,7 +59,10 @@ public final class GraphCalls {
     /** @param ends of edges whose classes the duty holds */
     public record DateEdges(int duty, long epoch, long[] ends) {}
 
-    public record EdgeDates(int[] dates) {}
+    public record EdgeDates(int[] dates) {
+        /** For an edge that is not there. It fades to no date, which is what a node of format 10 both gives and expects. */
+        public static final int ABSENT = -1;
+    }
 
     /** For the edges that the duty is the one to count, after a place in one of the part's shards. */
     public record ScanEdges(Part part, long epoch, int shard, long key, long neighbour, int limit) {}

@@ -137,8 +137,8 @@ public final class GraphReads {
     }
 
     private GraphCalls.EdgeDates dates(GraphCalls.DateEdges ask) {
-        return new GraphCalls.EdgeDates(
-                new DutyRows(platform, begin(), client, ask.duty(), ask.epoch(), ask.epoch()).dates(ask.ends()));
+        return new GraphCalls.EdgeDates(new DutyRows(platform, begin(), client, ask.duty(), ask.epoch(), ask.epoch())
+                .dates(ask.ends(), GraphCalls.EdgeDates.ABSENT));
     }
 
     private Lowerings.Found searchLowered(Lowerings.Search ask) {

@@ -94,7 +94,7 @@ public final class Contacts {
         return edges;
     }
 
-    /** The {@link Dates} of the edges with these ends, which have yet to fade. One that is not there has none. */
+    /** The {@link Dates} of the edges with these ends, which have yet to fade. One that is not there has {@link GraphCalls.EdgeDates#ABSENT}. */
     public int[] datesOf(Edges edges, long epoch) {
         watermarks.requireAgreement();
         Plan plan = state.planAt(epoch);
