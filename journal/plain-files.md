@@ -55,6 +55,15 @@ We had thought that two columns need no check, but `[1, 2]`, a line of JSON, and
 
 **`0,1`** is refused unless that edge comes again, since the count of edges depends on it even where the triangles do not. Many of SNAP's files begin with that edge, so at first those with spaces were counted with a note. A note is no fix, and now only two kinds pass: those with comments above, which pandas does not write, and those with spaces whose first 50 ids come in order, as in ego-Facebook. A tester joined two of pandas' files, whose second header then passed for the edge coming again. So a repeat now counts only if it is `1,0`, or stands right below the first row.
 
+Two more cases came later. An empty line above `0 1` had passed for SNAP's comments, and now only comments do. And `0,1` further down was always an edge, although a file with that header may have been joined on there.
+
+| Rule for a later `0,1` | Verdict |
+|---|---|
+| Refuse it whenever the counts depend on it | That refuses every shuffled list that counts from 0 and has this edge, which is far more common than such a join |
+| **Refuse it if no other row has the id 0, or if four or more rows above were in order and it is not** | It catches telephone numbers, lists that count from 1, and sorted exports |
+
+A list that counts from 0 and is in no order has the same bytes with the header as with the edge, so that row is counted. `ColumnNumbers` holds all of this. `ingest` rejects the id 0, and Python reads no files, so only `count` had the fault.
+
 ## Quotes and folders
 
 Spark writes a quote as `\"`, and RFC 4180 allows a field that ends in a backslash. An option would have been exact, but Spark's default output should need none. A line is read with escapes only if its quotes make sense in no other way.

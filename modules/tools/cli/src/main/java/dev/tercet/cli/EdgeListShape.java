@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Refuses a file without a header unless it is plainly an edge list: all its rows are alike, the first is surely an edge,
+ * Refuses a file without a header unless it is plainly an edge list: all its rows are alike, the first is no line of sizes,
  * and no two columns look as much like the ends of edges as the first two. Graph files of many other formats are also
  * lines of ids, and say nothing about themselves. No option would read those, so a refusal names none.
  */
@@ -25,12 +25,8 @@ final class EdgeListShape {
     /** Fewer rows fit any pattern by chance. */
     private static final int ENOUGH_ROWS = 4;
 
-    /** A file that numbers this many vertices in the order of their first edges does so by design. */
-    private static final int ENOUGH_IDS = 50;
-
     private final InputFile file;
     private final boolean beginsWithEdge;
-    private final char delimiter;
 
     /** There are none for bare pairs of numbers. */
     private final List<ValueSketch> columns = new ArrayList<>();
@@ -46,22 +42,16 @@ final class EdgeListShape {
     private List<String> firstRow = List.of();
     private long firstLine;
     private long rows;
-    private long leastLaterId = Long.MAX_VALUE;
     private long greatestLaterId;
     private long laterImbalance;
-    private boolean linksZeroAndOne;
-
-    /** How many ids have first come in their order, from 0. It is negative once one has come too early. */
-    private long idsInOrder;
 
     /** The rows above the first comment or empty line among them, or 0. */
     private long rowsOfFirstSection;
 
     /** @param beginsWithEdge the user has said that there is no header */
-    EdgeListShape(InputFile file, boolean beginsWithEdge, char delimiter) {
+    EdgeListShape(InputFile file, boolean beginsWithEdge) {
         this.file = file;
         this.beginsWithEdge = beginsWithEdge;
-        this.delimiter = delimiter;
     }
 
     /** @param fields at least two */
@@ -80,7 +70,6 @@ final class EdgeListShape {
         }
         if (rows <= SAMPLE_ROWS) {
             firstIds.add(row.getFirst());
-            row.subList(0, 2).forEach(this::noteOrder);
         }
         if (row.get(1).startsWith("{") && !row.get(0).startsWith("{")) {
             throw file.badLine(line, "it has attributes after only one id" + NOT_PLAIN);
@@ -101,33 +90,13 @@ final class EdgeListShape {
     }
 
     void atEnd() {
-        if (!beginsWithEdge && beginsWithColumnNumbers() && !linksZeroAndOne && !isAsPublished()) {
-            throw file.badLine(
-                    firstLine,
-                    "this may be an edge, or the header that pandas gives to unnamed columns, and the counts depend on it."
-                            + " Give --no-header if it is an edge, or --columns 0,1 if it is a header");
-        } else if (!beginsWithEdge && mayBeSizes()) {
+        if (!beginsWithEdge && mayBeSizes()) {
             throw file.badLine(
                     firstLine,
                     "this may be the numbers of vertices and edges. If so, take it out. If it is an edge, move it further"
                             + " down");
         } else if (!columns.isEmpty()) {
             requireEndsFirst();
-        }
-    }
-
-    /** Many of SNAP's lists begin with the edge {@code 0 1}, below comments or as the first of ids that go on in order. */
-    private boolean isAsPublished() {
-        boolean hasComments = firstLine > 1 && (delimiter == Fields.BLANKS || delimiter == '\t');
-        return hasComments
-                ? leastLaterId <= 2
-                : delimiter == Fields.BLANKS && leastLaterId == 0 && idsInOrder >= ENOUGH_IDS;
-    }
-
-    private void noteOrder(String field) {
-        long id = number(field);
-        if (idsInOrder >= 0 && idsInOrder < ENOUGH_IDS && id >= idsInOrder) {
-            idsInOrder = id == idsInOrder ? id + 1 : -1;
         }
     }
 
@@ -163,13 +132,8 @@ final class EdgeListShape {
         }
         long first = number(row.get(0));
         long second = number(row.get(1));
-        long least = Math.min(first, second);
-        long greatest = Math.max(first, second);
-        leastLaterId = least < 0 ? leastLaterId : Math.min(leastLaterId, least);
-        greatestLaterId = Math.max(greatestLaterId, greatest);
+        greatestLaterId = Math.max(greatestLaterId, Math.max(first, second));
         laterImbalance += first - second;
-        // Further down, the same row may be the header of a file that was joined on.
-        linksZeroAndOne |= least == 0 && greatest == 1 && (rows == 2 || !row.equals(firstRow));
     }
 
     private void sketch(List<String> row) {
@@ -206,12 +170,6 @@ final class EdgeListShape {
 
     private boolean hasWords() {
         return firstRow.stream().anyMatch(field -> !field.isBlank() && !Heading.isNumber(field.strip()));
-    }
-
-    private boolean beginsWithColumnNumbers() {
-        return rows > 1
-                && IntStream.range(0, firstRow.size())
-                        .allMatch(at -> firstRow.get(at).equals(Integer.toString(at)));
     }
 
     /** The edges may follow once, or in both directions. A matrix gives the number of vertices twice. */

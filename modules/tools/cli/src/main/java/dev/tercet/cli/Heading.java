@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param columns null if each row is just a pair, which may have a delimiter of its own
  * @param firstRow a line that has been read, and turned out to be a row
  * @param declaredRows how many rows the file says that it has, if it does
+ * @param isBelowComments whether there is no header, and comments stand above the first row
  */
 record Heading(
         List<String> names,
         @Nullable Columns columns,
         char delimiter,
         @Nullable String firstRow,
-        OptionalLong declaredRows) {
+        OptionalLong declaredRows,
+        boolean isBelowComments) {
     static final String HEADER_OR_ROW =
             " may be a header or an edge. Name a header's two columns with --columns, or give --no-header";
     static final String COMMENT_OR_ROW = "an id begins as a comment does, so rows may be taken for comments. Begin each"
@@ -44,7 +46,7 @@ record Heading(
     private static final Pattern TWO_MODES = Pattern.compile("(?i)[%#]\\s*(bip|bipartite|two-mode)\\b.*");
 
     Heading(List<String> names, @Nullable Columns columns, char delimiter, @Nullable String firstRow) {
-        this(names, columns, delimiter, firstRow, OptionalLong.empty());
+        this(names, columns, delimiter, firstRow, OptionalLong.empty(), false);
     }
 
     static Heading read(InputFile file, Layout layout, Lines lines) throws IOException {
@@ -207,7 +209,8 @@ record Heading(
                         Columns.LEADING,
                         delimiter,
                         null,
-                        OptionalLong.of(SubscriberReader.digits(fields.get(2))));
+                        OptionalLong.of(SubscriberReader.digits(fields.get(2))),
+                        false);
             } else if (layout.columns().isEmpty() && comments.stream().anyMatch(KONECT.asMatchPredicate())) {
                 return new Heading(List.of(), Columns.LEADING, Fields.BLANKS, row);
             }
@@ -219,7 +222,12 @@ record Heading(
                 }
             }
             return new Heading(
-                    List.of(), layout.columns().isEmpty() ? null : Columns.of(file, layout, fields), delimiter, row);
+                    List.of(),
+                    layout.columns().isEmpty() ? null : Columns.of(file, layout, fields),
+                    delimiter,
+                    row,
+                    OptionalLong.empty(),
+                    !comments.isEmpty());
         }
 
         /** Among names or hashes, the lines above the first that begins with a digit may all be rows. */

@@ -24,6 +24,7 @@ final class TextRows {
     private final Records records;
     private final Rejects rejects;
     private final EdgeListShape shape;
+    private final ColumnNumbers columnNumbers;
     private final Predicate<String> isLikeHeader;
     private final LaterHeaders headers;
     /** The lines of the current row after its first. */
@@ -45,7 +46,8 @@ final class TextRows {
         this.heading = heading;
         this.records = records;
         this.rejects = rejects;
-        this.shape = new EdgeListShape(file, layout.noHeader(), heading.delimiter());
+        this.shape = new EdgeListShape(file, layout.noHeader());
+        this.columnNumbers = new ColumnNumbers(file, heading);
         this.headers = new LaterHeaders(file, layout);
         this.isLikeHeader = heading.likeNamesOfEnds();
     }
@@ -95,6 +97,7 @@ final class TextRows {
                 rejects.add(file, lines.rowLine(), e.reason(), String.join("\n", furtherLines));
             }
         }
+        columnNumbers.atEnd();
         shape.atEnd();
         if (heading.declaredRows().orElse(rows) != rows) {
             throw file.badRequest(
@@ -179,6 +182,9 @@ final class TextRows {
     }
 
     private void take(Columns columns, String label) throws Rejected {
+        if (layout.isEdgeList() && !layout.noHeader()) {
+            columnNumbers.add(row, columns, lines.rowLine());
+        }
         headers.beforeRecord(row, columns);
         records.add(
                 row.get(columns.first()),

@@ -257,6 +257,48 @@ class CountFormatsTest {
     }
 
     @Test
+    void anEmptyLineOrATitleAboveItIsNoCommentOfSnaps() throws IOException {
+        for (String above : List.of("\n", " \r\n\r\n", "edges\n")) {
+            assertRefused("pandas", above + "0 1\n" + rows("%d %d"));
+            assertRefused("pandas", above + "0\t1\n" + rows("%d\t%d"));
+        }
+        assertRight("\n0 1\n" + rows("%d %d"), "--columns=0,1");
+    }
+
+    @Test
+    void soIsSuchARowFurtherDownIfNoOtherHasTheIdZero() throws IOException {
+        for (String row : List.of("%d,%d", "%d %d", "%d\t%d", "%d,%d,%d")) {
+            String header = row.formatted(0, 1, 2) + "\n";
+            String joined = row.formatted(4, 5, 900) + "\n" + header + rows(row);
+            assertRefused("line 2: this may be an edge, or the header that pandas", joined);
+            assertRefused("line 2", joined + header + rows(row));
+            assertRight(joined.replace(header, ""));
+        }
+        assertRefused("line 10", "source,target\n" + rows("%d,%d") + "0,1\n" + rows("%d,%d"));
+        assertRefused("line 10", ",source,target\n" + rows("%3$d,%1$d,%2$d") + ",0,1\n");
+        assertThat(count(rows("%d,%d") + "1,0\n").out()).contains("\"edges\":9");
+        assertThat(count(rows("%d,%d") + "0,1\n", "--no-header").out()).contains("\"edges\":9");
+    }
+
+    @Test
+    void orIfItEndsTheOrderOfTheRowsAbove() throws IOException {
+        assertRefused("line 5", "0,2\n0,3\n1,2\n1,3\n0,1\n2,3\n");
+    }
+
+    @Test
+    void otherwiseItIsAnEdge() throws IOException {
+        for (String text : List.of(
+                "1,2\n0,2\n2,3\n1,3\n0,1\n",
+                "0,2\n0,3\n0,4\n0,4\n0,1\n1,2\n",
+                "2,3\n0,1\n0,1\n1,2\n1,3\n1,4\n",
+                "source,target\n0,1\n1,2\n2,3\n1,3\n1,4\n",
+                "0 1 {}\n1 2 {}\n2 3 {}\n1 3 {}\n1 4 {}\n",
+                "# FromNodeId\tToNodeId\n1\t2\n1\t3\n1\t4\n2\t3\n0\t1\n")) {
+            assertThat(count(text).out()).as(text).contains("\"edges\":5");
+        }
+    }
+
+    @Test
     void aPublishedListThatNumbersItsVerticesInOrderBeginsWithAnEdge() throws IOException {
         String star = IntStream.range(1, 60).mapToObj(id -> "0 " + id + "\n").collect(Collectors.joining());
         assertThat(count(star + "1 2\n").out()).contains("\"triangles\":1,\"edges\":60");
