@@ -146,7 +146,7 @@ Few of the handovers ran to their end, since most were disturbed on purpose: thr
 | A reader that asked for credits in bulk too early made their replica delete the file that it was writing. Parts restarted 51 times in one run, most of them with no fault | `856239e3` |
 | A large entry of a tally that was not the last of its message went as a bare header, and halted the node that got it. It took limits that a shipped build does not have | `856239e3` |
 | A batch with the calls of 10,000 minutes stopped its lane's leader for 11 s, and then the neighbour. The count of the traffic's classes walked all sections once for each section, and so was also too high | `3dd026cd`. The same 60,000 calls then took 2.8 s to save, where they had taken 20.6 s |
-| An alert showed no `first_seen` for an edge that had one, and kept none after an earlier call. Its scan ran about 16 s late, and the edge was by then 56 s old. From reading, a scan takes its links from its own moment but their dates from the present T (`CountedGraph.epochForDates`), at which that edge had expired | [That was the cause](bugs/alert-dated-an-edge-after-it-had-left.md), and it is fixed |
+| An alert showed no `first_seen` for an edge that had one, and kept none after an earlier call. Its scan ran about 16 s late, and the edge was by then 56 s old. From reading, a scan takes its links from its own moment but their dates from the present T (`CountedGraph.epochForDates`), at which that edge had expired | [Fixed](bugs/alert-dated-an-edge-after-it-had-left.md), with a second cause that gives the same |
 
 | Trial | Result |
 |---|---|

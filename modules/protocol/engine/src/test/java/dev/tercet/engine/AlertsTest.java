@@ -919,6 +919,39 @@ class AlertsTest {
                 .containsOnly(first / 60_000 * 60_000);
     }
 
+    /** Each edge comes back with an earlier date, and later batches lower that, so that every scan checks the alert. */
+    @Test
+    void andThoseThatComeBackWhileTheAlertIsBeingChecked() {
+        topology = Topologies.of(3, 2, Settings.DEFAULT.withForgetting(60, 800));
+        start(20);
+        List<Long> members = ring(0, 30);
+        long formed = save(clique(members));
+        world.runFor(90_000);
+        assertThat(edgesAt(Moment.LATEST)).isZero();
+
+        List<CompletableFuture<Ingest.Receipt>> calls = new ArrayList<>();
+        for (int one = 0; one < members.size(); one++) {
+            for (int other = 0; other < one; other++) {
+                Edges pair = Edges.wrap(members.get(one), members.get(other));
+                calls.add(send(new Ingest.Batch(null, 0, pair)
+                        .withCalledAt(formed - HOUR_MILLIS)
+                        .asBackfill()));
+                world.runFor(100);
+            }
+            calls.add(send(new Ingest.Batch(null, 0, clique(members.subList(0, one + 1)))
+                    .withCalledAt(formed - (2 + one) * HOUR_MILLIS)
+                    .asBackfill()));
+        }
+        calls.forEach(world::await);
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(ask("c-1", alerts -> alerts.get(1)).edges())
+                .map(Alerts.Edge::firstSeen)
+                .hasSize(435)
+                .doesNotContainNull()
+                .allMatch(firstSeen -> firstSeen < formed - HOUR_MILLIS);
+    }
+
     private long edgesAt(Moment moment) {
         return world.machine("b-2")
                 .call(() -> engines.get("b-2").answers().count(moment))
