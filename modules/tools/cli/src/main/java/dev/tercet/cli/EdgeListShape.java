@@ -172,19 +172,22 @@ final class EdgeListShape {
         return firstRow.stream().anyMatch(field -> !field.isBlank() && !Heading.isNumber(field.strip()));
     }
 
-    /** The edges may follow once, or in both directions. A matrix gives the number of vertices twice. */
+    /** Either may come first. A matrix gives the number of vertices twice. */
     private boolean mayBeSizes() {
         if (rows < ENOUGH_ROWS) {
             return false;
         }
-        long vertices = number(firstRow.getFirst());
+        long first = number(firstRow.getFirst());
+        long last = number(firstRow.get(firstRow.size() == 3 && firstRow.get(0).equals(firstRow.get(1)) ? 2 : 1));
+        return mayBeSizes(first, last) || mayBeSizes(/* vertices= */ last, /* edges= */ first);
+    }
+
+    /** The edges may follow once, or in both directions. */
+    private boolean mayBeSizes(long vertices, long edges) {
         boolean isTheirCount =
                 rows <= SAMPLE_ROWS ? vertices == laterIds.size() : vertices >= laterIds.size() && vertices < 2 * rows;
-        if (vertices < Math.max(1, greatestLaterId) && !isTheirCount) {
-            return false;
-        }
-        long edges = number(firstRow.get(firstRow.size() == 3 && firstRow.get(0).equals(firstRow.get(1)) ? 2 : 1));
-        return edges == rows - 1 || (laterImbalance == 0 && 2 * edges == rows - 1);
+        return (isTheirCount || vertices >= Math.max(1, greatestLaterId))
+                && (edges == rows - 1 || (laterImbalance == 0 && 2 * edges == rows - 1));
     }
 
     private static long number(String field) {

@@ -231,7 +231,9 @@ final class TextRows {
                 .filter(found -> !layout.isEdgeList()
                         || !layout.columns().isEmpty()
                         || records.ids().areTelephoneNumbers()
-                        || found.names().equals(heading.names()));
+                        || found.names()
+                                .toString()
+                                .equalsIgnoreCase(heading.names().toString()));
         next.ifPresent(this::readBy);
         return next.isPresent();
     }

@@ -308,6 +308,12 @@ class CountFormatsTest {
     @Test
     void aLineOfSizesIsRefusedWhateverTheIdsAre() throws IOException {
         assertRefused("numbers of vertices and edges", "5 8\n" + rows("%d00 %d00"));
+        assertRefused("numbers of vertices and edges", "8 5\n" + rows("%d %d"));
+    }
+
+    @Test
+    void aHeaderMayComeAgainInAnotherCase() throws IOException {
+        assertRight("from,to\n" + rows("n%d,n%d") + "From,To\n" + rows("n%d,n%d"));
     }
 
     @Test
