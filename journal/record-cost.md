@@ -92,6 +92,18 @@ Against the release's best run, which had the quietest host, `young` has 1.26 ti
 **The newer build's third turn failed, and we do not know why.** `bin/suite` said only that a command had failed, and our wrapper lost its errors. The turn was cut off after six minutes, in which it had used under five cores on average.
 That would fit a `cluster up` which waited its five minutes in vain. Sixteen further starts of that build on another such machine all succeeded, in 39 to 50 s. They took the time that was meant for `kronecker`, `hubs` and `settled`, which were not run, and nor was `uneven`.
 
+**A later search found no cause either.** Only on 16 cores or more do local nodes warm up, so the tests hardly meet that path, and it was the first suspect.
+
+| Suspect | What was found |
+|---|---|
+| An outgoing connection takes a node's port | A cluster's ports lie below the kernel's ephemeral range. |
+| Two warm-ups choose the same free port, which by estimate happens in a tenth of the starts of ten nodes | It was forced 14 times with a stranger's socket, and 8 times between two scratch nodes of the same name. Each warm-up ended in time. |
+| Two threads initialize classes that need each other | A search of the static calls in our classes and Jackson's found only cycles through nested classes that nothing else uses. |
+| The whole heaps of `737296d9` | By the sizing rule they take about a quarter of the machine's memory. This was only read. |
+| A warm-up that hangs | The node waited for it without a limit. It now starts a minute after the warm-up should have ended, with a warning. No such hang was seen. |
+
+So that the next failure can be read, `cluster up` now quotes the end of the log of the node that it waited for in vain, and `bin/suite` prints the end of every log after a failed run.
+
 ## The fixed cost
 
 Nothing was changed. A new profile of ten nodes at 5,000 records/s is as flat as [the last](hand-offs.md). Without the compiler, lanes and BookKeeper have 19%, the network 19% and ZooKeeper 11%.

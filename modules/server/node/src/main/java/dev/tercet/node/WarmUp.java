@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -45,6 +46,7 @@ final class WarmUp implements AutoCloseable {
     private static final int NODES_PER_SITE = 2;
     private static final int PARTS = 2;
     private static final int ATTEMPTS = 4;
+    private static final Duration OVERTIME = Duration.ofMinutes(1);
     private static final long MEMORY_BYTES = 512 << 20;
     private static final String HOST = InetAddress.getLoopbackAddress().getHostAddress();
 
@@ -72,20 +74,28 @@ final class WarmUp implements AutoCloseable {
             return CompletableFuture.completedFuture(null);
         }
         Instant end = Instant.now().plus(length);
-        return CompletableFuture.runAsync(
-                () -> {
-                    LOG.info("Warming up on a scratch cluster for {} s", length.toSeconds());
-                    try {
-                        LOG.info(
-                                "The warm-up is over, after {} made-up records",
-                                run(folder, threads, usesTls, _ -> Instant.now().isAfter(end)));
-                    } catch (IOException | RuntimeException e) {
-                        LOG.warn("The warm-up was cut short: {}", e.toString());
-                    }
-                    // Now, while a pause hurts nobody.
-                    System.gc();
-                },
-                Thread.ofPlatform().daemon().name("warm-up")::start);
+        return waitAtMost(length.plus(OVERTIME), () -> {
+            LOG.info("Warming up on a scratch cluster for {} s", length.toSeconds());
+            try {
+                LOG.info(
+                        "The warm-up is over, after {} made-up records",
+                        run(folder, threads, usesTls, _ -> Instant.now().isAfter(end)));
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("The warm-up was cut short: {}", e.toString());
+            }
+            // Now, while a pause hurts nobody.
+            System.gc();
+        });
+    }
+
+    /** A warm-up that hangs must not keep the node from starting. */
+    static CompletableFuture<Void> waitAtMost(Duration limit, Runnable warmUp) {
+        return CompletableFuture.runAsync(warmUp, Thread.ofPlatform().daemon().name("warm-up")::start)
+                .orTimeout(limit.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    LOG.warn("The warm-up has not ended, so the node starts without it: {}", failure.toString());
+                    return null;
+                });
     }
 
     /**

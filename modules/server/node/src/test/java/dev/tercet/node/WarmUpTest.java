@@ -6,8 +6,10 @@ import dev.tercet.jvm.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,16 @@ class WarmUpTest {
 
         assertThat(records).isGreaterThanOrEqualTo(RECORDS);
         assertThat(data).isEmptyDirectory();
+    }
+
+    @Test
+    void oneThatHangsIsNotWaitedFor() {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        try {
+            assertThat(WarmUp.waitAtMost(Duration.ofMillis(10), release::join)).succeedsWithin(Duration.ofMinutes(2));
+        } finally {
+            release.complete(null);
+        }
     }
 
     @Test

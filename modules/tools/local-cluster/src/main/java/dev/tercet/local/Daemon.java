@@ -146,16 +146,20 @@ record Daemon(Folder folder, String name) {
     /** Fails, with the end of the log, if the process has stopped. */
     void requireRunning() throws IOException {
         if (!isRunning()) {
-            List<String> lines = Files.exists(folder.log(name))
-                    ? new String(Files.readAllBytes(folder.log(name)), StandardCharsets.UTF_8)
-                            .lines()
-                            .toList()
-                    : List.of();
-            throw new TercetException(
-                    ErrorCode.NOT_READY,
-                    name + " is not running. " + folder.log(name) + " ends:\n"
-                            + String.join(
-                                    "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
+            throw failure("is not running");
         }
+    }
+
+    /** Says what is wrong with the process, and how its log ends. */
+    TercetException failure(String complaint) throws IOException {
+        List<String> lines = Files.exists(folder.log(name))
+                ? new String(Files.readAllBytes(folder.log(name)), StandardCharsets.UTF_8)
+                        .lines()
+                        .toList()
+                : List.of();
+        return new TercetException(
+                ErrorCode.NOT_READY,
+                name + " " + complaint + ". " + folder.log(name) + " ends:\n"
+                        + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
     }
 }

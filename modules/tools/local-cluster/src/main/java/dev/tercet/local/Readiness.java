@@ -6,7 +6,6 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.client.ClusterFile;
 import dev.tercet.client.NodeClient;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.io.IOException;
@@ -42,18 +41,18 @@ final class Readiness {
     }
 
     void awaitListening(String node) throws IOException {
-        await(node + " does not listen", List.of(node), client(node)::isLive);
+        await(node, "does not listen", List.of(node), client(node)::isLive);
     }
 
     void awaitReady(String node) throws IOException {
-        await(node + " is not ready", List.of(node), client(node)::isReady);
+        await(node, "is not ready", List.of(node), client(node)::isReady);
     }
 
     /** Until every node outside retired sites is ready, and T is fresh and has moved, or waits at a leap of the time. */
     void awaitCluster() throws IOException {
         Set<String> needed = new LinkedHashSet<>(clients.keySet());
         for (String node : clients.keySet()) {
-            await(node + " is not ready", needed, () -> {
+            await(node, "is not ready", needed, () -> {
                 if (!needed.contains(node) || client(node).isReady()) {
                     return true;
                 }
@@ -64,7 +63,8 @@ final class Readiness {
         long least = System.currentTimeMillis();
         for (String node : needed) {
             await(
-                    "T does not advance at " + node,
+                    node,
+                    "has no fresh T",
                     needed,
                     () -> watermark(node) >= Math.max(least, System.currentTimeMillis() - FRESH_MS)
                             || waitsAtALeap(node));
@@ -120,10 +120,11 @@ final class Readiness {
         }
     }
 
-    private void await(String failure, Collection<String> mustRun, Waiting.Condition condition) throws IOException {
+    private void await(String node, String complaint, Collection<String> mustRun, Waiting.Condition condition)
+            throws IOException {
         boolean held = Waiting.whileGaining(TIMEOUT, () -> isCatchingUp(mustRun), () -> {
-            for (String node : mustRun) {
-                launcher.node(node).requireRunning();
+            for (String needed : mustRun) {
+                launcher.node(needed).requireRunning();
             }
             return condition.holds();
         });
@@ -132,10 +133,7 @@ final class Readiness {
                     .flatMap(status -> status.heldBackBy().stream())
                     .map(cause -> "; " + cause.name() + ": " + cause.detail())
                     .collect(Collectors.joining());
-            throw new TercetException(
-                    ErrorCode.NOT_READY,
-                    failure + " after " + TIMEOUT.toSeconds() + " s" + causes + "; see "
-                            + launcher.folder().logs());
+            throw launcher.node(node).failure(complaint + " after " + TIMEOUT.toSeconds() + " s" + causes);
         }
     }
 }
