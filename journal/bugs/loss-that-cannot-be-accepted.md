@@ -25,7 +25,8 @@
 The lulls are only in memory, so they do not help after all nodes have restarted.
 
 **Tests.** In `LostLaneEndTest`, `statusNamesTheNodesAndAcceptingTheLossEndsTheWait` is unchanged. Whether it meets the bug depends on timing, and with today's it does not.
-So `epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere` keeps one duty behind on purpose, and fails without the fix. `aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp` is expected to fail.
+So `epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere` keeps one duty behind on purpose, and fails without the fix. `aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp` is expected to fail,
+and so is `emptyEpochsCanBeGivenUpAfterEveryNodeHasRestarted`. `LostLaneRecordsTest.anErasureThatIsGivenUpIsNotListedAsDone` once met that second case by chance, and now stops counting before the ledger begins that it loses.
 
 The scene of a lost site and, 5 s later, one more lost disk ended in this wait in one of two runs. That disk had held the lane's third copy, and status named `accept-loss`, which the run did not try.
 

@@ -9,3 +9,6 @@
 **Test.** `RowSetTest` counts the probes for the worst multipliers, and for a thousand random ones.
 
 **Cost.** One more multiplication for each look-up in the innermost loop. [What the fixes cost](../cost-of-fixes.md) has the measurement.
+
+**Since `be2d766d`** the second multiplication is gone again, and each row gets another multiplier instead. So bad luck lasts for one row. Of 600,000 rows of 2,000 evenly spaced numbers, 1.2% took two probes a number or more,
+and the worst took 133. The worst mean over 200 rows in turn was 1.7. The test bounds that mean and the share of unlucky rows, but no longer each row.

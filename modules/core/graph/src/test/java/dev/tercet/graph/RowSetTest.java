@@ -2,10 +2,12 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,15 +22,15 @@ class RowSetTest {
     @Test
     void aMultiplierNearASimpleFractionSpreadsABlockOfNumbers() {
         for (int divisor = 1; divisor <= 64; divisor++) {
-            assertThat(probesPerNumber(Long.divideUnsigned(-1, divisor) | 1, 1)).isLessThan(2);
+            assertSpreads(Long.divideUnsigned(-1, divisor) | 1, 1);
         }
     }
 
     @Test
     void soDoesAnyOtherWhateverTheStepBetweenTheNumbers() {
-        new Random(1).longs(100).forEach(multiplier -> {
+        new Random(1).longs(1_000).forEach(multiplier -> {
             for (int step : new int[] {1, 10, 1 << 10}) {
-                assertThat(probesPerNumber(multiplier | 1, step)).isLessThan(2);
+                assertSpreads(multiplier | 1, step);
             }
         });
     }
@@ -61,20 +63,33 @@ class RowSetTest {
         }
     }
 
-    /** The places in a cell's chain that a search passes, on average over as many rows as a small epoch has. */
-    private static double probesPerNumber(long multiplier, int step) {
+    /** Each row gets another multiplier, so a few are unlucky. There are as many rows as a small epoch has. */
+    private static void assertSpreads(long multiplier, int step) {
         RowSet set = new RowSet(multiplier);
+        long[] numbers =
+                LongStream.range(0, CONTACTS).map(i -> FIRST + i * step).toArray();
+        short[] chains = new short[16 * CONTACTS];
+        double[] probes = DoubleStream.generate(() -> probesPerNumber(set, numbers, chains))
+                .limit(ROWS)
+                .toArray();
+
+        assertThat(DoubleStream.of(probes).sum() / ROWS)
+                .as("the mean of the probes")
+                .isLessThan(2);
+        assertThat(DoubleStream.of(probes).filter(ofRow -> ofRow >= 2).count())
+                .as("unlucky rows")
+                .isLessThan(ROWS / 15);
+    }
+
+    /** The places in a cell's chain that a search passes, on average. */
+    private static double probesPerNumber(RowSet set, long[] numbers, short[] chains) {
+        set.begin().addAll(numbers, 0, numbers.length);
+        set.fill(0);
+        Arrays.fill(chains, (short) 0);
         long probes = 0;
-        for (int row = 0; row < ROWS; row++) {
-            long[] numbers =
-                    LongStream.range(0, CONTACTS).map(i -> FIRST + i * step).toArray();
-            set.begin().addAll(numbers, 0, CONTACTS);
-            set.fill(0);
-            int[] chains = new int[16 * CONTACTS];
-            for (long number : numbers) {
-                probes += ++chains[set.firstCell(number)];
-            }
+        for (long number : numbers) {
+            probes += ++chains[set.firstCell(number)];
         }
-        return (double) probes / ROWS / CONTACTS;
+        return (double) probes / numbers.length;
     }
 }

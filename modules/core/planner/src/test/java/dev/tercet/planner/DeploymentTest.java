@@ -50,7 +50,9 @@ class DeploymentTest {
     void thePartsSetThePeakAsTheyDidInTheMeasuredRuns() {
         Deployment.Machine rented = new Deployment.Machine(4, 16 * GIB, 48 * GIB, 150_000);
         Deployment.Peak realSize = withParts(12, 30_000_000_000L, rented).peak();
-        assertThat(realSize.recordsPerS()).isCloseTo(12_700_000L, withinPercentage(20));
+        assertThat(realSize.recordsPerS())
+                .as("the plan errs on the safe side of the 12.7M that were measured")
+                .isBetween(12_700_000L * 8 / 10, 12_700_000L);
         assertThat(realSize.limit()).isEqualTo("counting");
 
         Deployment tooFewParts = withParts(4, 220_000_000L, new Deployment.Machine(8, 32 * GIB, 1_800 * GIB, 500_000));

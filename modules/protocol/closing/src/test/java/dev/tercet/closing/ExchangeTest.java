@@ -19,8 +19,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three parts at one site exchange the rounds of an epoch. The last has a twin, which takes part once it is told to. */
+@ParameterizedClass
+@CsvSource({"512, 4", "2048, 8", "16384, 16"})
 class ExchangeTest {
     private static final List<String> NODES = List.of("a-1", "a-2", "a-3", "a-4");
     private static final Team ALONE = new Team(List.of(List.of("a-1"), List.of("a-2"), List.of("a-3")));
@@ -33,17 +37,23 @@ class ExchangeTest {
     /** Only so many bytes of a message have any effect. */
     private static final int MEANT_BYTES = 3;
 
-    private final World world =
-            withSmallHeaps(new World(1, Topologies.of(3, 4))).bootAll();
+    private final long keptBytes;
+    private final World world = new World(1, Topologies.of(3, 4));
     private final List<String> disputes = new ArrayList<>();
-    private final List<Exchange> exchanges =
-            IntStream.range(0, NODES.size()).mapToObj(this::join).toList();
+    private final List<Exchange> exchanges;
     private final List<List<String>> heard =
             Stream.<List<String>>generate(ArrayList::new).limit(NODES.size()).toList();
     private int bodyBytes = MEANT_BYTES + 1;
 
     /** Where the twin's messages differ from the other leader's, if anywhere. */
     private int differingByte = -1;
+
+    ExchangeTest(long heapMb, long keptMb) {
+        keptBytes = keptMb << 20;
+        world.machines().forEach(machine -> machine.setHeapBytes(heapMb << 20));
+        world.bootAll();
+        exchanges = IntStream.range(0, NODES.size()).mapToObj(this::join).toList();
+    }
 
     @AfterEach
     void close() {
@@ -52,7 +62,7 @@ class ExchangeTest {
 
     @Test
     void aLeaderKeepsOnlyTwoRoundsIfTheyAreLarge() {
-        bodyBytes = (int) platform(0).tuning().closing().keptLetterBytes / PARTS;
+        bodyBytes = (int) keptBytes / PARTS;
 
         swapAllRounds(PARTS, _ -> 0);
 
@@ -61,7 +71,6 @@ class ExchangeTest {
 
     @Test
     void itKeepsSmallerOnesWithinItsBytes() {
-        long keptBytes = platform(0).tuning().closing().keptLetterBytes;
         bodyBytes = (int) keptBytes / PARTS / 10;
 
         swapAllRounds(PARTS, _ -> 0);
@@ -72,7 +81,6 @@ class ExchangeTest {
 
     @Test
     void whatItKeepsForComparingCountsWithWhatItHasSent() {
-        long keptBytes = platform(0).tuning().closing().keptLetterBytes;
         bodyBytes = (int) keptBytes / PARTS / 10;
         race();
 
@@ -160,11 +168,6 @@ class ExchangeTest {
 
         assertThatThrownBy(() -> world.machine("a-1").call(() -> swap(0, new Round(EPOCH, 0))))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
-    }
-
-    private static World withSmallHeaps(World unbooted) {
-        unbooted.machines().forEach(machine -> machine.setHeapBytes(512 << 20));
-        return unbooted;
     }
 
     private Exchange join(int leader) {

@@ -71,6 +71,7 @@ class GossipBytesTest {
                     .ignoringFields("pulse", "usage.processorPercent")
                     .isEqualTo(report);
             assertThat(read.pulse()).isEqualTo(Pulse.UNKNOWN);
+            assertThat(read.usage().processorPercent()).isZero();
         }
     }
 

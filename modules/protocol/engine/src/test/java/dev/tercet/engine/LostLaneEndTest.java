@@ -94,6 +94,27 @@ class LostLaneEndTest {
         cluster.awaitWhole();
     }
 
+    /** Which epochs were empty is known only in memory. */
+    @Test
+    @KnownBug(page = "loss-that-cannot-be-accepted", failsWith = "have been counted elsewhere")
+    void emptyEpochsCanBeGivenUpAfterEveryNodeHasRestarted() {
+        loseTheEndWhileSiteBIsDown(() -> {});
+        world.machines().forEach(Machine::kill);
+        cluster.startAll();
+        world.runFor(20_000);
+
+        Throwable refusal = catchThrowable(this::acceptEveryLoss);
+
+        // Nothing ends the bug, but the frozen T is still answered, with every edge.
+        assertThat(cluster.call("b-1", engine -> engine.answers().count(Moment.LATEST))
+                        .edges())
+                .as("the edges at the frozen T")
+                .isEqualTo(cluster.edges());
+        assertThat(refusal).isNull();
+        cluster.awaitWhole();
+        cluster.assertGraphsHoldEveryEdge();
+    }
+
     private void loseTheEndWhileSiteBIsDown(Runnable meanwhile) {
         world.cutLink(0, 1);
         world.runFor(10_000);

@@ -32,6 +32,31 @@ class ReliefTest {
         }
     }
 
+    /** The slow site recovers in between, since a shadow whose duty has lost much ground helps without a trial. */
+    @Test
+    void trialsBeginOnceItsProcessorsHaveTimeToSpareAgain() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))) {
+            World world = cluster.startAll().world;
+            world.machines().forEach(machine -> machine.setSlowness(USUAL_SLOWNESS));
+            world.machines().forEach(machine -> machine.setProcessorLoad(0.9));
+            SteadyLoad load = new SteadyLoad(cluster);
+            world.runFor(6_000);
+            world.machines(1).forEach(machine -> machine.setSlowness(7 * USUAL_SLOWNESS));
+            world.runFor(3_000);
+            world.machines(1).forEach(machine -> machine.setSlowness(USUAL_SLOWNESS));
+            world.runFor(5_000);
+            assertThat(cluster.count(Counter.GRAPH_TRIALS)).isZero();
+
+            world.machines().forEach(machine -> machine.setProcessorLoad(0.2));
+            world.machines(1).forEach(machine -> machine.setSlowness(7 * USUAL_SLOWNESS));
+            world.runFor(8_000);
+            load.finish();
+
+            load.assertExact();
+            assertThat(cluster.count(Counter.GRAPH_TRIALS)).isPositive();
+        }
+    }
+
     /** Admission would otherwise slow ingest down to the slow site's pace, and the duty would never lose much ground. */
     @Test
     void theShadowTakesOverBeforeAnyBatchIsRefused() {

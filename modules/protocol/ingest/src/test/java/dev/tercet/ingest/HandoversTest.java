@@ -87,7 +87,14 @@ class HandoversTest {
 
             cluster.world.machine(first).setSlowness(50);
             cluster.world.runFor(5_000);
-            assertThat(cluster.leaderOf(0, "p")).isNotEqualTo(first);
+            String second = cluster.leaderOf(0, "p");
+            assertThat(second).isNotEqualTo(first);
+
+            // It neither wanders on nor returns, even when the first node has recovered.
+            cluster.world.machine(first).setSlowness(1);
+            report(cluster, first, Fitness.FIT);
+            assertThat(cluster.world.runUntil(() -> !cluster.leaderOf(0, "p").equals(second), 20_000))
+                    .isFalse();
         }
     }
 

@@ -14,11 +14,14 @@ import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicatedLogTest {
     private static Topology farApart() {
@@ -120,17 +123,41 @@ class ReplicatedLogTest {
                 Writers.Writer old = writers.takeOver("a-2");
                 // An entry is known to be confirmed only if the next was sent after that.
                 LongStream.range(0, 20).forEach(mark -> writers.write(old, mark, mark + 1));
-                long damaged = entry;
-                writers.world.machine(old.log().partner()).disk().damageLedgers(id -> id == damaged);
-                writers.world.machines(0).forEach(Machine::wipe);
-                writers.world.machines(0).forEach(writers::boot);
-
-                CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
-                writers.world.runFor(20_000);
-                assertThat(successor).as("without entry %d", entry).isDone();
-                assertThat(successor.join().log().mark()).isEqualTo(19);
+                assertThat(markAfterLosing(entry, writers, old)).isEqualTo(19);
             }
         }
+    }
+
+    /** The records follow each other so closely that the last ones are not yet known to be confirmed. */
+    @Test
+    @KnownBug(page = "lost-end-of-a-lane", failsWith = "lost entries that cut the log short")
+    void norDoesItTakeTheEntriesAfterItAlong() {
+        List<Long> cuts = new ArrayList<>();
+        for (long entry = 15; entry < 20; entry++) {
+            try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+                Writers.Writer old = writers.takeOver("a-2");
+                writers.write(old, 0, 20);
+                long mark = markAfterLosing(entry, writers, old);
+                if (mark != 19) {
+                    // The bug costs only the last round trip's records, and the lane is told to ask its readers.
+                    assertThat(mark).isBetween(17L, 18L);
+                    assertThat(writers.lastEnd.isCertain()).isFalse();
+                    cuts.add(entry);
+                }
+            }
+        }
+        assertThat(cuts).as("lost entries that cut the log short").isEmpty();
+    }
+
+    private static long markAfterLosing(long entry, Writers writers, Writers.Writer old) {
+        writers.world.machine(old.log().partner()).disk().damageLedgers(id -> id == entry);
+        writers.world.machines(0).forEach(Machine::wipe);
+        writers.world.machines(0).forEach(writers::boot);
+
+        CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
+        writers.world.runFor(20_000);
+        assertThat(successor).as("without entry %d", entry).isDone();
+        return successor.join().log().mark();
     }
 
     /** Whoever is told that a record is lost may give it up. */
@@ -342,8 +369,9 @@ class ReplicatedLogTest {
         }
     }
 
-    @Test
-    void repairLetsTheLogOutliveBothOfItsFirstDisks() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairLetsTheLogOutliveBothOfItsFirstDisks(boolean isDeathKnown) {
         try (Writers writers = new Writers(4, Topologies.of(3, 2))) {
             Writers.Writer writer = writers.takeOver("a-2");
             writers.write(writer, 0, 700);
@@ -353,12 +381,12 @@ class ReplicatedLogTest {
             writers.awaitRedundant(writer);
             writer.machine().wipe();
             Bookies seenByNeighbour = writers.bookiesOf(writers.world.machine("a-1"));
-            assertThat(writers.world.runUntil(() -> seenByNeighbour.isDown("a-2"), 3_000))
+            assertThat(writers.world.runUntil(() -> seenByNeighbour.isDown("a-2") == isDeathKnown, 3_000))
                     .isTrue();
             Writers.Writer successor = writers.takeOver("a-1");
-            assertThat(successor.log().isRedundant())
-                    .as("the loss is known as the takeover ends")
-                    .isFalse();
+            assertThat(writers.world.runUntil(() -> !successor.log().isRedundant(), isDeathKnown ? 0 : 3_000))
+                    .as("the loss is noticed")
+                    .isTrue();
             writers.awaitRedundant(successor);
             partner.wipe();
             assertThat(writers.marks(successor, 0)).isEqualTo(Writers.range(0, 700));
