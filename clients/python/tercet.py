@@ -15,6 +15,7 @@ import contextlib
 import copy
 import dataclasses
 import datetime
+import errno
 import functools
 import http.client
 import itertools
@@ -46,6 +47,8 @@ _PROBE_EVERY_S = 1
 _PROBE_TIMEOUT_S = 3
 # A node is probed once a reply has taken this long, and compared with the next node once that probe has taken as long.
 _OVERDUE_S = 0.4
+# A node that is stopping still replies for a second after it has closed its port. So many probes take longer.
+_GONE_AFTER_REFUSALS = 4
 # A node sends something every 2 s, even while T stands still.
 _WATCH_SILENCE_S = 4.5
 _FIRST_PAUSE_S = 0.05
@@ -820,9 +823,10 @@ class Client:
         """Waits for the reply for as long as the node answers probes. A paused one still accepts connections and bytes.
 
         `give_up` says whether the request may be carried out all the same. One that can be repeated at `other` leaves a
-        silent node as soon as that answers.
+        silent node as soon as that answers. A machine that has restarted refuses the probes, and never ends the request.
         """
         outcome = _in_background(exchange)
+        refusals = 0
         while not concurrent.futures.wait([outcome], _OVERDUE_S).done:
             probe = _in_background(lambda: self._probe(url))
             is_outrun = False
@@ -831,6 +835,9 @@ class Client:
                 is_outrun = _any_of([outcome, probe, elsewhere]) == {elsewhere} and elsewhere.result() == "answered"
             if is_outrun or _any_of([outcome, probe]) == {probe} and probe.result() == "silent":
                 raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=give_up())
+            refusals = refusals + 1 if not outcome.done() and probe.result() == "refused" else 0
+            if refusals == _GONE_AFTER_REFUSALS:
+                raise TercetError("no_reply", f"{url}: it takes no more connections, and seems to have lost power", may_be_saved=give_up())
         return outcome.result()
 
     def _tls(self) -> ssl.SSLContext:
@@ -842,13 +849,16 @@ class Client:
                 self._ca_version = version
         return self._trust
 
-    def _probe(self, url: str) -> typing.Literal["answered", "silent", "failed"]:
+    def _probe(self, url: str) -> typing.Literal["answered", "silent", "refused", "failed"]:
         """Only silence shows a pause: an error shows that the process is running or gone."""
         try:
             with urllib.request.urlopen(urllib.parse.urljoin(url, "/livez"), timeout=_PROBE_TIMEOUT_S, context=self._tls()):
                 return "answered"
         except (OSError, http.client.HTTPException) as error:
-            return "silent" if isinstance(getattr(error, "reason", error), socket.timeout) else "failed"
+            cause = getattr(error, "reason", error)
+            if getattr(cause, "errno", None) in (errno.ECONNREFUSED, errno.EHOSTUNREACH, errno.ENETUNREACH):
+                return "refused"
+            return "silent" if isinstance(cause, socket.timeout) else "failed"
 
     def _exchange(self, url, query, body, claim):
         request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", headers=self._headers)

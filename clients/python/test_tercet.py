@@ -1,5 +1,6 @@
 """Run against a local cluster that holds no numbers from 65000000000 on: TERCET_CLUSTER=DIR python3 -m unittest"""
 
+import concurrent.futures
 import http.server
 import io
 import itertools
@@ -126,6 +127,13 @@ class StandInTest(unittest.TestCase):
         with socket.create_server(("127.0.0.1", 0)) as never_accepts:
             paused = f"http://127.0.0.1:{never_accepts.getsockname()[1]}"
             self.assertEqual(tercet.Client([paused, self.healthy()], patience_s=25).ingest([PAIR]), 700)
+
+    def test_a_node_that_has_lost_power_is_given_up_though_its_machine_refuses_the_probes(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as server, concurrent.futures.ThreadPoolExecutor() as threads:
+            counting = threads.submit(tercet.Client(f"http://127.0.0.1:{server.getsockname()[1]}", patience_s=0).count)
+            with server.accept()[0]:
+                server.close()
+                self.assertRaisesRegex(tercet.TercetError, "seems to have lost power", counting.result)
 
     def test_every_node_is_tried_however_short_the_patience(self):
         self.assertEqual(tercet.Client([NOBODY, self.healthy()], patience_s=0).ingest([PAIR]), 700)

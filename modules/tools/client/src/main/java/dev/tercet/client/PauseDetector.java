@@ -1,6 +1,7 @@
 package dev.tercet.client;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Finds out that a node is paused or has lost power: within a second if another node answers meanwhile, and else within 4 s.
  * A paused node's kernel still accepts connections and bytes, so one request cannot tell it from a slow upload. While a
  * reply is overdue, the node is therefore asked for {@code /livez} again and again, however many requests are waiting.
- * Thread-safe.
+ * A machine that has restarted refuses the probes instead, or a router does, while the request's own connection stays
+ * silent. That is found out within 1.5 s. Thread-safe.
  */
 final class PauseDetector {
     private static final Duration PROBE_EVERY = Duration.ofMillis(350);
@@ -27,13 +29,20 @@ final class PauseDetector {
 
     static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+    /** A node that is stopping still replies for a second after it has closed its port. So many probes take longer. */
+    private static final int GONE_AFTER_REFUSALS = 3;
+
     /**
      * @param answered is done only if the node replies
      * @param overdue is done only if the node has been silent for long enough to be suspected
+     * @param refused is done only if no connection could be made
      * @param ended is done when the next probe is due
      */
     private record Probe(
-            CompletableFuture<Void> answered, CompletableFuture<Void> overdue, CompletableFuture<Void> ended) {}
+            CompletableFuture<Void> answered,
+            CompletableFuture<Void> overdue,
+            CompletableFuture<Void> refused,
+            CompletableFuture<Void> ended) {}
 
     private final Transport transport;
     private final URI livez;
@@ -65,6 +74,7 @@ final class PauseDetector {
             if (!paused) {
                 Transport.result(CompletableFuture.anyOf(reply, after(PROBE_EVERY)));
             }
+            int refusals = 0;
             while (!reply.isDone()) {
                 Probe probe = current();
                 Transport.result(CompletableFuture.anyOf(reply, probe.ended, probe.overdue));
@@ -75,6 +85,11 @@ final class PauseDetector {
                 }
                 if (!reply.isDone() && (probe.ended.isDone() ? paused : markPaused(probe))) {
                     throw new HttpTimeoutException("it does not answer /livez either, and seems to be paused");
+                }
+                refusals = probe.refused.isDone() ? refusals + 1 : 0;
+                if (!reply.isDone() && refusals == GONE_AFTER_REFUSALS) {
+                    // Unlike a ConnectException, this leaves the request in doubt.
+                    throw new HttpTimeoutException("it takes no more connections, and seems to have lost power");
                 }
             }
             return Transport.result(reply);
@@ -96,27 +111,31 @@ final class PauseDetector {
         return true;
     }
 
-    /** Only silence counts: an error shows that the process is running or gone. */
+    /** Only silence shows a pause: an error shows that the process is running or gone. */
     private synchronized Probe current() {
         if (latest == null || latest.ended.isDone()) {
             CompletableFuture<Void> answered = new CompletableFuture<>();
             CompletableFuture<Void> overdue = new CompletableFuture<>();
+            CompletableFuture<Void> refused = new CompletableFuture<>();
             CompletableFuture<?> heard = transport
                     .sendAsync(HttpRequest.newBuilder(livez).timeout(PROBE_TIMEOUT), BodyHandlers.discarding())
-                    .handle((_, failure) -> hear(answered, failure));
+                    .handle((_, failure) -> hear(answered, refused, failure));
             var _ = after(SUSPECT_AFTER).thenRun(() -> {
                 if (!heard.isDone()) {
                     overdue.complete(null);
                 }
             });
-            latest = new Probe(answered, overdue, CompletableFuture.allOf(heard, after(PROBE_EVERY)));
+            latest = new Probe(answered, overdue, refused, CompletableFuture.allOf(heard, after(PROBE_EVERY)));
         }
         return latest;
     }
 
-    private boolean hear(CompletableFuture<Void> answered, @Nullable Throwable failure) {
+    private boolean hear(
+            CompletableFuture<Void> answered, CompletableFuture<Void> refused, @Nullable Throwable failure) {
         if (failure == null) {
             answered.complete(null);
+        } else if (failure.getCause() instanceof ConnectException) {
+            refused.complete(null);
         }
         synchronized (this) {
             paused = failure != null && isTimeout(failure.getCause());

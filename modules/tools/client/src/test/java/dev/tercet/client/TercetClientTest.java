@@ -116,6 +116,45 @@ class TercetClientTest {
         }
     }
 
+    /** A machine that has restarted has forgotten the request's connection, and refuses new ones. */
+    @Test
+    void aBatchLeavesANodeThatHasLostPowerWithoutWaitingForItsTimeout() throws Exception {
+        ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        URI url = URI.create("http://127.0.0.1:" + server.getLocalPort());
+        TercetClient client = client(
+                        new NodeClient(new Transport(null, null), url, "oslo"),
+                        node(SAVED).at("oslo"))
+                .withPatience(Duration.ofMinutes(1));
+        List<String> onRetry = new CopyOnWriteArrayList<>();
+        CompletableFuture<Ingest.Receipt> saved = CompletableFuture.supplyAsync(
+                () -> client.save("p", 1, BATCH, onRetry::add), Thread::startVirtualThread);
+        try (Socket _ = lastConnectionOf(server)) {
+            assertThat(saved.get().stamp()).isEqualTo(700);
+            assertThat(onRetry.getFirst()).contains(url.toString(), "seems to have lost power");
+        }
+    }
+
+    @Test
+    void itIsInDoubtThoughLaterConnectionsAreRefused() throws Exception {
+        ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        NodeClient node = new NodeClient(
+                new Transport(null, null), URI.create("http://127.0.0.1:" + server.getLocalPort()), "oslo");
+        CompletableFuture<Attempt> sent = CompletableFuture.supplyAsync(
+                () -> node.send("p", 1, NodeClient.pack(BATCH)), Thread::startVirtualThread);
+        try (Socket _ = lastConnectionOf(server)) {
+            assertThat(sent.get())
+                    .isInstanceOf(Attempt.Unknown.class)
+                    .asString()
+                    .contains("seems to have lost power");
+        }
+    }
+
+    private static Socket lastConnectionOf(ServerSocket server) throws IOException {
+        try (server) {
+            return server.accept();
+        }
+    }
+
     /** One after another, they would take 80 s. */
     @Test
     @Timeout(40)
