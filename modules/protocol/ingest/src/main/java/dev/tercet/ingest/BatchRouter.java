@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
 final class BatchRouter {
@@ -49,6 +51,7 @@ final class BatchRouter {
 
     record ResendCheck(LaneId lane, BatchId batch) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(BatchRouter.class);
     private static final Rpc<Delivery, Saved> SAVE = new Rpc<>("lane-save", Delivery.class, Saved.class);
     private static final Rpc<RoomCheck, Boolean> REFUSES = new Rpc<>("lane-refuses", RoomCheck.class, Boolean.class);
     private static final Rpc<ResendCheck, Boolean> HAS = new Rpc<>("lane-has", ResendCheck.class, Boolean.class);
@@ -65,6 +68,7 @@ final class BatchRouter {
     private final Leadership leadership;
     private final EdgeCodec codec;
     private final HeapRoom encodingRoom;
+    private final SlowBatches slowBatches;
     private int nextLane;
 
     BatchRouter(
@@ -88,6 +92,7 @@ final class BatchRouter {
         codec = new EdgeCodec(state.homes());
         encodingRoom = new HeapRoom(
                 scheduler, platform.heap(), HeapBudget.Use.ENCODING, platform.heapBytes() / tuning.encodingHeapDivisor);
+        slowBatches = new SlowBatches(scheduler, tuning, "from its arrival", LOG::info);
     }
 
     void serve() {
@@ -107,6 +112,8 @@ final class BatchRouter {
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis)
                 .minus(spentMillis.getAsLong() + Math.min(peers.likelyPauseMillis(), tuning.replyMillis / 2));
         Deadline stampBy = deadline.minus(tuning.confirmMillis);
+        SlowBatches.Timing timing = slowBatches.begin(spentMillis.getAsLong());
+        timing.ended("to be let in");
         // An overloaded node gets many retries, and must not weigh those that it would refuse anyway.
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
             checkRoom(batch.producer(), batch.sequence(), batch.records().size());
@@ -117,9 +124,17 @@ final class BatchRouter {
         Offsets.Advance advance = batch.advance();
         Supplier<LaneId> lane = advance == null ? () -> laneFor(batch.producer(), batch.sequence()) : laneOf(advance);
         long steps = costs.weigh(batch, stampBy);
+        timing.ended("to be weighed");
         StoredBatch stored = encode(batch, stampBy);
-        Supplier<Ingest.Receipt> save = () -> save(stored, lane, batch.notAfter(), deadline);
+        timing.ended("to be encoded");
         int records = batch.records().size();
+        Supplier<Ingest.Receipt> save = () -> {
+            timing.ended("for a ticket");
+            Ingest.Receipt receipt = save(stored, lane, batch.notAfter(), deadline);
+            timing.ended("to and from its lane's leader");
+            timing.saved(records);
+            return receipt;
+        };
         return costs.needsTicket(records, steps) && !isKnownResend(batch, stampBy)
                 ? costs.admit(records, steps, stampBy, save)
                 : save.get();

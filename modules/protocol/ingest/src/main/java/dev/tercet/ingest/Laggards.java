@@ -14,7 +14,10 @@ final class Laggards {
     private final ReplicatedLog log;
     private final long slowMillis;
     private final long memoryMillis;
+    private final long noticedMillis;
     private List<String> last = List.of();
+    private List<String> noticed = List.of();
+    private long noticedUntilMillis = Long.MIN_VALUE;
     private long untilMillis = Long.MIN_VALUE;
 
     Laggards(Platform platform, ReplicatedLog log) {
@@ -23,6 +26,7 @@ final class Laggards {
         // By then a sound node at any distance has replied.
         this.slowMillis = platform.tuning().log().slowMillis / 2;
         this.memoryMillis = platform.tuning().ingest().replyMillis;
+        this.noticedMillis = platform.tuning().ingest().slowBatchMillis * 2 / 3;
     }
 
     /** To be called several times a second. */
@@ -32,6 +36,18 @@ final class Laggards {
             last = nodes;
             untilMillis = scheduler.monotonicMillis() + memoryMillis;
         }
+        List<String> awaited = log.laggards(noticedMillis);
+        if (!awaited.isEmpty()) {
+            noticed = awaited;
+            noticedUntilMillis = scheduler.monotonicMillis() + slowMillis;
+        }
+    }
+
+    /** The wait of a batch that has just been confirmed, in words. It also names nodes that were only a little slow. */
+    String copies() {
+        return scheduler.monotonicMillis() < noticedUntilMillis
+                ? "for the copy at " + String.join(" and ", noticed)
+                : "for its copies";
     }
 
     /** Empty if no copy has been slow lately. */

@@ -71,6 +71,7 @@ final class Lane {
     private final TrafficMix traffic;
     private final Signal loaded;
     private final Denials denials;
+    private final SlowBatches slowBatches;
     private final Map<BatchId, Unconfirmed> inFlight = new HashMap<>();
     private @Nullable Receipts receipts;
     private long records;
@@ -122,6 +123,7 @@ final class Lane {
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
         loaded = new Signal(scheduler);
         denials = new Denials(scheduler, tuning, log.term());
+        slowBatches = new SlowBatches(scheduler, tuning, "in lane " + name, LOG::info);
     }
 
     /** Runs the lane until another node takes it over, and then fails with FENCED. */
@@ -247,15 +249,23 @@ final class Lane {
      * @param notAfter the latest stamp that this call may give the batch
      */
     long save(StoredBatch batch, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
-        OptionalLong epoch = attempt(batch, notAfter, deadline, heard);
+        SlowBatches.Timing timing = slowBatches.begin(0);
+        OptionalLong epoch = OptionalLong.empty();
         while (epoch.isEmpty()) {
-            epoch = attempt(batch, notAfter, deadline, heard);
+            epoch = attempt(batch, notAfter, deadline, heard, timing);
+            timing.ended(laggards.copies());
         }
+        timing.saved(batch.records());
         return settings.stampOf(epoch.getAsLong());
     }
 
     /** Returns the batch's epoch, or nothing if it must be tried again, as when the log has withdrawn it. */
-    private OptionalLong attempt(StoredBatch batch, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
+    private OptionalLong attempt(
+            StoredBatch batch,
+            long notAfter,
+            Deadline deadline,
+            Denials.@Nullable Heard heard,
+            SlowBatches.Timing timing) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
         // The time that is kept back follows the log, so one slow confirmation does not cut a whole wait short.
         Supplier<Deadline> stampBy =
@@ -266,6 +276,7 @@ final class Lane {
         if (batch.isRecognisable()) {
             awaitReceipts(stampBy.get());
         }
+        timing.ended("for the new leader to be ready");
         OptionalLong moved = epochOfMove(advance);
         if (moved.isPresent()) {
             return moved;
@@ -275,7 +286,9 @@ final class Lane {
             checkRoom();
             secondSite.admit(scheduler.monotonicMillis(), batch.records());
             uplink.requireRoom(batch, stampBy.get());
+            timing.ended("to measure the link");
             epoch = gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
+            timing.ended(gate.lastWait());
         }
         // Another attempt at the same batch may have been stamped while this one waited.
         if (batchId != null && isResend(batchId)) {

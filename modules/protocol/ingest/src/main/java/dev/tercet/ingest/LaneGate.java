@@ -63,6 +63,7 @@ final class LaneGate {
     private long epochWithRoom;
     private long stampedMillis;
     private boolean isOvertaking;
+    private String lastWait = "for its turn";
     private State observedState = State.NORMAL;
 
     /** Whether the lane was overloaded when T last moved as usual. */
@@ -123,8 +124,7 @@ final class LaneGate {
         queuedRecords += records;
         try {
             while (!batch.turn.await(
-                    () -> closed || (isNext(batch) && logHasRoom() && findsEpoch(records)),
-                    deadline.get().remainingMillis())) {
+                    () -> closed || mayLeave(batch), deadline.get().remainingMillis())) {
                 if (deadline.get().remainingMillis() > 0) {
                     continue;
                 }
@@ -208,6 +208,23 @@ final class LaneGate {
     void close() {
         closed = true;
         wakeFirst();
+    }
+
+    /** What the first batch in the queue last had to wait for, in words. */
+    String lastWait() {
+        return lastWait;
+    }
+
+    private boolean mayLeave(Waiting batch) {
+        if (isNext(batch) && logHasRoom() && findsEpoch(batch.records)) {
+            return true;
+        }
+        if (isOvertaking) {
+            lastWait = "for counting to catch up";
+        } else if (batch.equals(queue.getFirst())) {
+            lastWait = logHasRoom() ? "for room in an epoch" : "for room in the log";
+        }
+        return false;
     }
 
     private boolean isNext(Waiting batch) {

@@ -8,6 +8,8 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.IngestTuning;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -28,14 +30,18 @@ final class Uplink {
 
     private static final double LEAST_GAIN = 1.25;
 
+    private record Proof(long bytesPerS, long untilMillis) {}
+
     private final Platform platform;
     private final Scheduler scheduler;
     private final IngestTuning tuning;
     private final Network network;
     private final Supplier<String> partner;
     private CompletableFuture<?> probing = CompletableFuture.completedFuture(null);
-    private long provenBytesPerS;
-    private long provenUntilMillis = Long.MIN_VALUE;
+
+    /** The first is in force. Each of the others shows less but lasts longer, so a busy link is never left unproven. */
+    private final Deque<Proof> proofs = new ArrayDeque<>();
+
     private long narrowUntilMillis = Long.MIN_VALUE;
 
     Uplink(Platform platform, Network network, Supplier<String> partner) {
@@ -54,9 +60,12 @@ final class Uplink {
     void carried(long bytes, long waitedMillis) {
         long bytesPerS = 1_000 * bytes / Math.max(1, waitedMillis);
         if (2 * bytesPerS >= bytesPerS() || waitedMillis > tuning.carryMillis) {
-            provenBytesPerS = bytesPerS;
-            provenUntilMillis = scheduler.monotonicMillis() + tuning.uplinkMemoryMillis;
+            forget();
         }
+        while (!proofs.isEmpty() && proofs.getLast().bytesPerS <= bytesPerS) {
+            proofs.removeLast();
+        }
+        proofs.add(new Proof(bytesPerS, scheduler.monotonicMillis() + tuning.uplinkMemoryMillis));
     }
 
     /** Whether the batch is too large for a link of which nothing is known. */
@@ -65,7 +74,7 @@ final class Uplink {
     }
 
     void forget() {
-        provenUntilMillis = Long.MIN_VALUE;
+        proofs.clear();
     }
 
     void requireRoom(StoredBatch batch, Deadline deadline) {
@@ -112,7 +121,9 @@ final class Uplink {
     }
 
     private long bytesPerS() {
-        return Math.max(
-                tuning.leastUplinkBytesPerS, scheduler.monotonicMillis() < provenUntilMillis ? provenBytesPerS : 0);
+        while (!proofs.isEmpty() && proofs.getFirst().untilMillis <= scheduler.monotonicMillis()) {
+            proofs.removeFirst();
+        }
+        return Math.max(tuning.leastUplinkBytesPerS, proofs.isEmpty() ? 0 : proofs.getFirst().bytesPerS);
     }
 }

@@ -60,6 +60,30 @@ class NarrowUplinkTest {
         }
     }
 
+    /** A burst shows a far higher speed than the batches after it, which still show all that the next one needs. */
+    @Test
+    void aBusyLinkIsNotMeasuredAgainWhenABurstIsForgotten() {
+        try (Cluster cluster = wide()) {
+            for (int batch = 1; batch <= 10; batch++) {
+                cluster.save("a-1", Cluster.batch("warm", batch, 50_000));
+                cluster.world.runFor(1_000);
+            }
+            for (int batch = 11; batch <= 14; batch++) {
+                var _ = cluster.send("a-1", Cluster.batch("burst", batch, 50_000));
+            }
+            List<Long> millis = new ArrayList<>();
+            for (int batch = 15; batch <= 30; batch++) {
+                cluster.world.runFor(1_000);
+                long sentMillis = cluster.world.nowMillis();
+                cluster.save("a-1", Cluster.batch("p", batch, 50_000));
+                millis.add(cluster.world.nowMillis() - sentMillis);
+            }
+            assertThat(Collections.max(millis) - Collections.min(millis))
+                    .as("the spread of %s, where a round trip takes 40 virtual ms", millis)
+                    .isLessThan(30);
+        }
+    }
+
     /** Each batch has 50 kB, so the traffic is eight or ten times what the links then carry. */
     @ParameterizedTest(name = "{1} batches a second on {0} Mbit/s")
     @CsvSource({"1, 20", "2, 50"})

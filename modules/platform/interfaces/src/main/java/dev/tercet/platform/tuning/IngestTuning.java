@@ -17,6 +17,12 @@ public final class IngestTuning extends DerivedSection {
     /** Over a narrow link it takes up to this long: a full window, and the batch that has overdrawn it. */
     public final long slowConfirmMillis = 2 * confirmMillis;
 
+    /** The node's log says where a batch spent its time if it took longer than this, which is twice the longest round trip. */
+    public final long slowBatchMillis = confirmMillis / 2;
+
+    /** It does so at most this often, since all batches are slow in an overload. */
+    public final long slowBatchLineMillis = deadlines.refusalMillis;
+
     /** No attempt is started with less time left than this, since it could only end in doubt. */
     public final long lastAttemptMillis = confirmMillis / 2;
 
