@@ -42,6 +42,7 @@ final class Bookies {
     private final LinkHealth links;
     private final LogTuning tuning;
     private final Backoff failures;
+    private final Stalls stalls;
     private final Map<String, Long> deadSinceMillis = new TreeMap<>();
     private final Map<String, Lag> lags = new HashMap<>();
     /** When each node of this site last failed to take a copy. One that has restarted since is another key. */
@@ -57,6 +58,7 @@ final class Bookies {
         this.links = links;
         this.tuning = platform.tuning().log();
         this.failures = new Backoff(scheduler, tuning.slowMillis / 2, tuning.maxSlowMillis, tuning.failureMemoryMillis);
+        this.stalls = new Stalls(tuning);
     }
 
     /**
@@ -203,6 +205,11 @@ final class Bookies {
         lags.put(node, new Lag(lagMillis(node) + millis, untilMillis));
     }
 
+    /** Notes that this node alone keeps the log waiting, and has for as long as a move would take. */
+    void noteStall(String node) {
+        stalls.note(node, scheduler.monotonicMillis());
+    }
+
     private long lagMillis(String node) {
         Lag lag = lags.get(node);
         return lag == null || scheduler.turnMillis() >= lag.untilMillis ? 0 : lag.millis;
@@ -216,7 +223,7 @@ final class Bookies {
     }
 
     boolean isAnyUnfit(List<String> nodes) {
-        return nodes.stream().anyMatch(this::isUnfit);
+        return nodes.stream().anyMatch(node -> isUnfit(node) || stalls.shuns(node));
     }
 
     boolean areAtTwoSites(List<String> nodes) {
@@ -331,7 +338,9 @@ final class Bookies {
         List<String> nodes = withRoom(site).stream()
                 .filter(node -> isLeaving(node) == isLeaving)
                 .toList();
-        return avoiding(avoiding(nodes, links::isHardToReach), this::isUnfit);
+        List<String> sound = avoiding(avoiding(nodes, links::isHardToReach), this::isUnfit);
+        // A shunned node stays so for long, which must not cost a ledger its spare.
+        return sound.size() > 2 ? avoiding(sound, stalls::shuns) : sound;
     }
 
     private static List<String> avoiding(List<String> nodes, Predicate<String> isWorse) {

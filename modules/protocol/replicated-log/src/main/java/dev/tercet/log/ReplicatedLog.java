@@ -350,11 +350,7 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
             failedLedger = present.ledger();
             bookies.reportFailure(present.copies(), appender.laggards());
         }
-        List<String> lagging = laggards(
-                bookies.roundTripMillis(present.copies()) + platform.tuning().log().lagMillis);
-        if (lagging.size() == 1) {
-            bookies.noteLag(lagging.getFirst(), platform.tuning().deadlines().pollMillis);
-        }
+        noteLaggard(present);
         // Beside a bookie that is about to be found slow, a roll would choose it again, and wait for it a second time.
         long delayMillis = appender.isSlow(bookies.timeoutMillis() / 2) ? bookies.timeoutMillis() : 0;
         boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis() + delayMillis;
@@ -371,6 +367,21 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
             if (suspect) {
                 platform.counters().increment(Counter.BOOKIE_FAILOVERS);
             }
+        }
+    }
+
+    private void noteLaggard(Segment present) {
+        LogTuning tuning = platform.tuning().log();
+        long lateMillis = appender.waitedMillis() - bookies.roundTripMillis(present.copies());
+        List<String> laggards = appender.laggards();
+        if (laggards.size() != 1) {
+            return;
+        }
+        if (lateMillis >= tuning.lagMillis) {
+            bookies.noteLag(laggards.getFirst(), platform.tuning().deadlines().pollMillis);
+        }
+        if (lateMillis >= tuning.moveCostMillis || lagsAtHome(present)) {
+            bookies.noteStall(laggards.getFirst());
         }
     }
 

@@ -14,6 +14,9 @@ public final class LogTuning extends DerivedSection {
     /** A move to another bookie begins on a cold connection, and costs up to this. A lag must have cost as much first. */
     public final long moveCostMillis = 500;
 
+    /** A bookie that costs that much at once has stalled. Stalls that lie further apart than this are taken for chance. */
+    public final long stallMemoryMillis = 120_000;
+
     /** A healthy log waits this long at most for a moment at which its move delays no new mark. */
     public final long quietMoveMillis = slowMillis / 3;
 
