@@ -99,7 +99,7 @@ A client needed 4 s to leave a node that had lost power: a second until it probe
 | A shorter timeout for the probe | On a full uplink, or in the client's own pause, every node would look dead, and each resend would fill the link further |
 | Send a second copy of every slow request | Batches that a lane is holding back, and questions that wait for T, would double the load just when it is highest |
 
-A change still waits for the whole 4 s, since leaving it puts it in doubt.
+A change still waits for the whole 4 s, since leaving it puts it in doubt. A machine that [refuses the probes](bugs/clients-waited-for-a-restarted-machine.md) is left after about 1.5 s.
 
 **The 21 unanswered questions at the real size were the driver's.** It asked a random node once. It now asks a second if the first is silent or not ready, as the clients do, and the time of both counts. So its figure for unanswered questions cannot be compared with earlier ones.
 
@@ -120,4 +120,4 @@ No older build took turns with this one, so the table shows no change's own gain
 ## What stands in the way
 
 - If ZooKeeper's leader loses power, its followers wait 2 s before they vote, and T and every takeover wait for that. The verdict could start the vote, but only the leader's neighbours have it, and a wrong one would cost an election. The voters' own probes know after 1.2 to 1.5 s, and need another round to learn that no detour is left, so they would gain nothing. This was reasoned, and nothing was built.
-- A partner's bookie whose disk is slow, on a machine that is not, is left only after 1.5 to 2.5 s, since a lane cannot tell it from a lossy link.
+- A partner's bookie whose disk is slow, on a machine that is not, is left only after 1.5 to 2.5 s, since a lane cannot tell it from a lossy link. At a site of three nodes or more, it is [shunned at its second stall](lane-handover.md#acknowledgements-that-pause-with-no-fault).

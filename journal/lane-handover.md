@@ -98,6 +98,43 @@ That share fell from 19% to 12%, in one profile each. [A patch](../experiments/t
 
 Ten lanes' leaders took 0.46M records/s each, for 0.10 cores more of that thread and 15 MB/s. If that is linear, a lane is full at about 3M/s, so `tercet plan` asks for one for every 2M/s. The number is still fixed at the founding, since producers' sequences and Kafka's partitions are divided by it.
 
+## Acknowledgements that pause with no fault
+
+In a later run at the real size, Oslo's driver saw an acknowledgement of over 0.7 s in 14 of 48 spans of five seconds, and in 5 of 132 once one of its lanes had another leader. The logs were gone, so we read the write path for waits that depend on the leader. **We found two, and cannot say that either was that run's.**
+
+| Suspect | What we found |
+|---|---|
+| **A bookie that stalls now and then** | It was never left for good. The leader's position chooses all three bookies, so this fits a change of leader best. See below |
+| **The link is measured again under load** | It was, every 11 s or more. See below |
+| Admission | It holds batches from [0.7 s into a pause of T](pauses-and-admission.md), so a wait of 0.7 s needs a pause of 1.4 s. That would hit every site, under any leader. Not changed |
+| A ledger's roll | The registry's trips run beside the old ledger, and the switch costs one round trip. Local runs of 100 s logged no slow batch after their first ten seconds |
+| Weighing a batch | It may wait a second for the tallies, but only if many edges link two busy subscribers. Among 900M they should not |
+| A bookie's checkpoint, the driver, the upload | Not examined |
+
+**A bookie that stalls.** A partner's was left only after 1.5 s, or if its node was slow at counting too. One at home was left after 0.5 s, and chosen again at the first roll after 20 s. On 40 crowded machines, several logs went back and forth between two partners in that way.
+`StallsTest` stalls one bookie for about a second every 15 s, in virtual time. These are the last twelve such spans.
+
+| The bookie | Spans with a slow confirmation, before | After |
+|---|--:|--:|
+| The writer's own, or its spare | 4, of about 0.8 s | 0 |
+| The partner's | Most or all, of 1.0 to 1.2 s | 0 |
+
+A log now shuns the node that has twice cost it half a second by itself (`log.Stalls`). The trap is a lossy link, behind which every partner stalls, and each move begins on a cold tunnel.
+
+| Rule | Moves of a log behind such a link, by reasoning |
+|---|---|
+| Shun every node that stalls, for five minutes | Through all the nodes of the site, again and again |
+| Shun one at a time, for five minutes | Two in five minutes, which is one every 15 s among ten lanes |
+| **Shun one until another takes its place, which takes two calm minutes first** | One. A test shows that |
+
+A site of two nodes shuns neither, since a ledger would lose its spare. A second sick machine among a log's bookies is left only as before.
+
+**The link's measure.** A batch of over 192 kB needs [proof that the link is wide enough](bugs/uplink-that-has-just-narrowed.md), which at 5 bytes a record begins near 4M records/s in the whole cluster. The lane kept only its best proof, and ignored those of under half as much.
+So ten seconds after a burst it knew nothing, though it had just confirmed a hundred batches, and the next one waited for filler to cross. That costs one round trip on a warm connection, and several on a cold one. The weaker proofs are now kept too.
+`experiments/failover/large_batches.py` sent eight batches of 50,000 records a second to six nodes on four cores, for 100 s, once before and once after. The link was measured again four times before, and never after. None of those four took 0.5 s, so this alone does not explain a second.
+
+**So that the next run tells,** a node logs the stages of any batch that took over 0.5 s (`ingest.SlowBatches`). A slow acknowledgement with no such line was spent in the driver or on the way.
+
 ## What stands in the way
 
 - About one epoch in twelve waits 80 to 430 ms for a passing stall of some lane's leader or bookie. Confirming on one of the two local copies would hide a third of those machines. It would also leave acknowledged entries on two disks, and a takeover would have to hear both local bookies or the partner.

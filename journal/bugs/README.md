@@ -584,6 +584,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A local watch ran ahead of the node's local answers](local-watch-ran-ahead.md)
 - [Python's erasure was acknowledged, and erased nobody](python-erased-nobody.md)
 - [Python waited 30 s for a node that paused during a call](python-waited-for-a-paused-node.md)
+- [A request waited for its whole timeout at a machine that had restarted](clients-waited-for-a-restarted-machine.md)
 - [A call of four minutes ago was refused as over five minutes old](recent-call-was-forbidden.md)
 - [A log rolled over onto a bookie that had stalled](roll-chose-a-stalled-bookie.md)
 - [A node trusted its list of voters after a return to the old release](roster-outlived-a-return-to-the-old-release.md)
