@@ -177,7 +177,32 @@ It reached 78% of the rate of a cluster that was founded on forty, over a shorte
 
 **With racing twins, a shadow that copies and rewrites that are spread out, do 40 machines of eight cores take 30M records/s of `carrier`, and 3.5 times what ten take? If not, what do they wait for?** One machine has too few cores for either, so this takes the same ten and forty.
 
-They took less than the release had, on hosts that were more crowded. **Is that the hosts or the build?** Only turns on the same machines can tell, and ten are enough for it.
+**They do not.** This is `1a3a78be` with default settings, as [above](#ten-machines-forty-and-growth), but for 160 s, with 40M/s offered to the forty. The hosts were crowded. They took 0.9 cores from a machine on average, and up to 3.7.
+
+| Machines | Taken, M/s | Record to answer: median, p99, s | Oldest T, s | Cores a node | Copies between sites | Counts checked, all right |
+|---|--:|--:|--:|--:|--:|--:|
+| 10 | 4.8 | 5.7, 12.3 | 8.1 | 3.0 | 2.45 | 42,493 |
+| 40 | 14.1 | 4.8, 9.7 | 7.2 | 2.6 | 2.99 | 41,597 |
+
+That is 2.9 times. The forty took about 12M/s in their first 100 s, and 18M/s after that. Three things held them.
+
+- **Teams waited for their slowest machines,** with two thirds of the processors idle. At eight nodes a site every node leads a part, so twins have no room to race in an overload.
+- **Replicas woke again and again.** Nodes were judged slow 23 times, and a replica that only stored was made whole 79 times, for up to 25 s each.
+- **The link from Singapore to Madrid was congested.** A site sends its partner about 16 bytes for each of its records, so that link's 500 Mbit/s are full near 20M/s. Sketches for a shadow that copies are part of that. So 30M/s need a wider link, or shadows that compute, on any machines.
+
+Both figures are under the release's. **Is that the hosts or the build?** Only turns on the same machines can tell, and ten are enough for it. Each turn founded a new cluster, and offered it 14M/s for 65 or 70 s. These were not recounted.
+
+| Build | Taken, M/s | Cores a node | Cores that its host took |
+|---|--:|--:|--:|
+| `3cb1708c` | 6.4, 6.2 | 3.8, 3.6 | 0.8, 0.6 |
+| `1a3a78be` | 5.9, 5.9, 6.7 | 3.2, 3.3, 3.7 | 1.0, 0.8, 0.7 |
+| With 8 parts in place of 4 | 5.0 | 2.9 | 0.9 |
+| With 16 parts | 5.1 | 3.1 | 1.0 |
+
+**So on such machines the redesign neither gains nor loses at the peak.** What it saves is processor time, and these have half of theirs to spare. A site of two nodes goes at the pace of the slower one, and the release could at least take its shadow's results.
+We had guessed that more parts would fill the idle cores, but they only added waiting. In one sample a node had 16 threads ready to run while its cores were 59% idle, so these virtual machines are slow to spread a burst of work.
+
+Three more turns are void, because our drivers gave up a batch after 12 s, and then stopped. One was the release's, and two were of a build that judges no node slow, so we do not know what that rule costs. These runs took 82 core-hours.
 
 ## Not run
 
