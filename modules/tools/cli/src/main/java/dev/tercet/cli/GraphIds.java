@@ -180,6 +180,8 @@ final class GraphIds implements Ids {
             return index;
         } else if (name.indexOf(UNDECODABLE) >= 0) {
             throw new Rejected("the id is not UTF-8");
+        } else if (!asWritten && name.chars().anyMatch(c -> Character.isISOControl(c) && !Character.isWhitespace(c))) {
+            throw new Rejected("the id has a control character, such as NUL padding or a terminal's colour code");
         } else if (!asWritten && !isName(name) && !HASH.matcher(name).matches()) {
             throw new Rejected("the file's first ids are names, but this is a number or a gap");
         }

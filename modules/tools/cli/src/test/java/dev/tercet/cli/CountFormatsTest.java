@@ -312,6 +312,13 @@ class CountFormatsTest {
     }
 
     @Test
+    void aControlCharacterMakesNoSecondVertexOfAName() throws IOException {
+        for (String name : List.of("n1\0", "\033[1mn1\033[0m")) {
+            assertRefused("control character", "from,to\n" + rows("n%d,n%d") + name + ",n2\n");
+        }
+    }
+
+    @Test
     void aHeaderMayComeAgainInAnotherCase() throws IOException {
         assertRight("from,to\n" + rows("n%d,n%d") + "From,To\n" + rows("n%d,n%d"));
     }
