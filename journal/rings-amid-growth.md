@@ -46,6 +46,26 @@ The same seeds chose the constants, so none of this is held-back traffic.
 
 **A wrong guess.** The first form let any number be rare. As a growth begins, a handful of triangles is rare by chance, and busy numbers are rare for being busy: `town` read 2.5 times as many contacts. A number now needs ten triangles, and a clustering of an eighth. These scans read 2 to 12% more contacts than before.
 
+## Rings among the newcomers
+
+Five rules were tried against [the first of the misses below](bugs/small-rings-amid-growth.md), and none was kept ([the patch](../experiments/tight-groups-amid-growth.patch)). Two narrow who is a look-alike. Three judge a group by its *tightness*, which is the number of triangles on its mean link, since a member's circles do not blur that.
+These are `Trial boom 10000 120 11 13`, on seeds that did not choose the constants. Every rule found all 12 rings of fresh numbers, and the three of 16 among newcomers.
+
+| Rule | Among newcomers, of 3: rings of 8 | Of 10 | Of 12 | False alerts |
+|---|--:|--:|--:|--:|
+| As shipped | 0 | 0 | 0 | 23 |
+| A look-alike needs 71% of the triangles, and not half | 0 | 0 | 3 | 32 |
+| It needs 84% | 0 | 2 | 3 | 40 |
+| From a tightness of 4, growth excuses a group in full only if 100 surgers have three quarters of that | 0 | 0 | 3 | 31 |
+| The same from a tightness of 8, which is a whole ring of ten | 0 | 0 | 3 | 23 |
+| From a tightness of 8, growth excuses nothing | 0 | 0 | 3 | 24 |
+
+The fifth row looked like a free gain. But 8 lies just above the generator's circles of nine, and a surger's loose contacts lower its own tightness. So we gave the newcomers whole circles of 9 to 11, and eight loose contacts each. On one seed that rule then raised 57 false alerts where the shipped one raised 5, and found no more rings.
+
+No such rule can find the ring of 8. One circle in seven has nine members and all its links, so it holds that very ring, with the same times.
+
+With whole circles of 9 to 15, the shipped rule itself raised 197 false alerts on one seed, most of them for circles of 14 and 15. It also missed the ring of 16 among newcomers.
+
 ## What is still missed
 
 - A ring that is no tighter than the growth's own groups. With 60,000 people that was every ring of 8, and rings of 10 and 12 whose members had circles too.
