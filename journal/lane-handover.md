@@ -117,7 +117,7 @@ In a later run at the real size, Oslo's driver saw an acknowledgement of over 0.
 | The bookie | Spans with a slow confirmation, before | After |
 |---|--:|--:|
 | The writer's own, or its spare | 4, of about 0.8 s | 0 |
-| The partner's | Most or all, of 1.0 to 1.2 s | 0 |
+| The partner's | 12, of 1.0 to 1.2 s | 0 |
 
 A log now shuns the node that has twice cost it half a second by itself (`log.Stalls`). The trap is a lossy link, behind which every partner stalls, and each move begins on a cold tunnel.
 
