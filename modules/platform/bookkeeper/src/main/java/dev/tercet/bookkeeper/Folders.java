@@ -30,8 +30,10 @@ final class Folders {
         }
     }
 
+    /** A file store tells a failure from a full disk, but finding it reads the machine's whole table of mounts. */
     static long freeBytes(Path folder) throws IOException {
-        return Files.getFileStore(folder).getUsableSpace();
+        long free = folder.toFile().getUsableSpace();
+        return free > 0 ? free : Files.getFileStore(folder).getUsableSpace();
     }
 
     /** Empty if there is no such folder. Unlike {@code File.list}, it does not hide an I/O error. */

@@ -31,10 +31,12 @@ public final class StallWatch implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("stall-watch").factory());
     private final BiConsumer<Stall, Duration> stalls;
+    private final Optional<Device> device;
     private Look last;
     private long diskStillMillis;
 
-    StallWatch(Look first, BiConsumer<Stall, Duration> stalls) {
+    StallWatch(Look first, Optional<Device> device, BiConsumer<Stall, Duration> stalls) {
+        this.device = device;
         this.last = first;
         this.stalls = stalls;
     }
@@ -46,7 +48,7 @@ public final class StallWatch implements AutoCloseable {
         List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .filter(collector -> !collector.getName().endsWith("Cycles"))
                 .toList();
-        StallWatch watch = new StallWatch(look(collectors, device), stalls);
+        StallWatch watch = new StallWatch(look(collectors, device), device, stalls);
         watch.thread.scheduleWithFixedDelay(
                 () -> watch.note(look(collectors, device)), PACE_MILLIS, PACE_MILLIS, TimeUnit.MILLISECONDS);
         return watch;
@@ -86,6 +88,7 @@ public final class StallWatch implements AutoCloseable {
 
     @Override
     public void close() {
-        thread.shutdownNow();
+        thread.close();
+        device.ifPresent(Device::close);
     }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,7 @@ class StallWatchTest {
     private final List<String> stalls = new ArrayList<>();
     private final StallWatch watch = new StallWatch(
             new StallWatch.Look(0, 0, Device.Requests.NONE),
+            Optional.empty(),
             (stall, length) -> stalls.add(stall.id() + " " + length.toMillis()));
     private long now;
     private long collected;
