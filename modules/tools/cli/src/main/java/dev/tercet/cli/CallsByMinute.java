@@ -8,7 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 
-/** Collects calls by their minutes. A batch has one time, so a shuffled file would otherwise take a batch for each call. */
+/** Collects calls by their minutes. A shuffled file would otherwise take a run, or even a batch, for each call. */
 final class CallsByMinute implements RecordSink {
     /** 32 MB. */
     static final int HELD_RECORDS = 1 << 21;

@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -39,13 +40,18 @@ class IngestCommandTest {
     private volatile Integer format = 10;
     private volatile boolean mayAskAtFirst = true;
     private final Set<String> times = new ConcurrentSkipListSet<>();
+    private final List<String> bodies = new CopyOnWriteArrayList<>();
     private HttpServer node;
 
     @BeforeEach
     void start() throws IOException {
         node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
-                saved.addAndGet(exchange.getRequestBody().readAllBytes().length / (2 * Long.BYTES));
+                byte[] body = exchange.getRequestBody().readAllBytes();
+                saved.addAndGet(body.length / (2 * Long.BYTES));
+                if (body.length > 0) {
+                    bodies.add(new String(body, StandardCharsets.ISO_8859_1));
+                }
                 Pattern.compile("called_at=(\\d+)")
                         .matcher(exchange.getRequestURI().toString())
                         .results()
@@ -150,6 +156,25 @@ class IngestCommandTest {
         assertThat(ingest(calls, "--time-column=start", "--time-zone=+02:00").exitCode())
                 .isZero();
         assertThat(times).containsExactly(Long.toString(earlier.toEpochMilli()), Long.toString(minute.toEpochMilli()));
+    }
+
+    @Test
+    void theCallsOfSeveralMinutesShareABatchOnlyWhereTheClusterTakesRuns() throws IOException {
+        Instant now = Instant.now();
+        Path calls = Files.writeString(
+                folder.resolve("calls.csv"),
+                "a,b,start\n+4791234567,+4791234568," + now + "\n+4791234567,+4791234569," + now.minusSeconds(600));
+        format = 11;
+        assertThat(ingest(calls, "--time-column=start").exitCode()).isZero();
+        assertThat(bodies)
+                .singleElement()
+                .asString()
+                .contains(Long.toString(now.truncatedTo(ChronoUnit.MINUTES).toEpochMilli()), "\"runs\"");
+
+        bodies.clear();
+        format = 10;
+        assertThat(ingest(calls, "--time-column=start").exitCode()).isZero();
+        assertThat(bodies).hasSize(2).noneMatch(body -> body.contains("runs"));
     }
 
     @Test

@@ -128,8 +128,12 @@ public final class NodeClient extends Requests {
     }
 
     Attempt send(@Nullable String producer, long sequence, byte[] packed, long notAfter, long calledAt) {
-        String name = producer == null ? "" : "&producer=" + encoded(producer) + "&sequence=" + sequence;
-        return send(name + (calledAt == Ingest.ANY_TIME ? "" : "&called_at=" + calledAt), packed, notAfter);
+        String date = calledAt == Ingest.ANY_TIME ? "" : "&called_at=" + calledAt;
+        return send(naming(producer, sequence) + date, packed, notAfter);
+    }
+
+    static String naming(@Nullable String producer, long sequence) {
+        return producer == null ? "" : "&producer=" + encoded(producer) + "&sequence=" + sequence;
     }
 
     /** @param described the parameters that say what the batch is, each after an ampersand */

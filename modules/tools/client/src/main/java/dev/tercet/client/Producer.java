@@ -1,6 +1,7 @@
 package dev.tercet.client;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -8,6 +9,7 @@ import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
@@ -53,13 +55,41 @@ public final class Producer implements AutoCloseable {
 
     /** Sends one batch, as {@link TercetClient#save} does. */
     interface Sender {
-        Ingest.Receipt save(String producer, long sequence, Edges records, long calledAt, Consumer<String> onRetry);
+        Ingest.Receipt save(
+                String producer, long sequence, Edges records, List<Offsets.Run> runs, Consumer<String> onRetry);
+
+        /** Whether a batch may have the calls of several minutes. */
+        default boolean takesRuns() {
+            return false;
+        }
+    }
+
+    private record Cluster(TercetClient client) implements Sender {
+        @Override
+        public Ingest.Receipt save(
+                String producer, long sequence, Edges records, List<Offsets.Run> runs, Consumer<String> onRetry) {
+            return client.save(producer, sequence, records, runs, onRetry, TercetClient.Splitting.IF_UNSAVED);
+        }
+
+        /** A batch for each minute is only slower, so this does not wait for a cluster that is out of reach. */
+        @Override
+        public boolean takesRuns() {
+            try {
+                Integer format = client.withPatience(Duration.ZERO).identity().format();
+                return format != null && format >= Offsets.FORMAT;
+            } catch (TercetException unknown) {
+                return false;
+            }
+        }
     }
 
     /** A producer that has failed has probably lost its site, so it does not wait for that again. */
     private static final Duration LAST_LOOK = Duration.ofSeconds(2);
 
-    /** Calls of many minutes make many small batches, so up to this many of those count as one in flight. */
+    /** The minutes of a day. A lane's work on a batch grows with its runs. */
+    private static final int MOST_RUNS = 1_440;
+
+    /** Without runs, calls of many minutes make many small batches, so up to this many of those count as one in flight. */
     private static final int SHARES_OF_A_SLOT = 8;
 
     /** Made beforehand, since the usual cause is a full heap. */
@@ -80,8 +110,10 @@ public final class Producer implements AutoCloseable {
     /** Each batch that may have been saved must be named, so that it can be settled. */
     private final Queue<String> doubts = new ConcurrentLinkedQueue<>();
 
-    private Edges pending = new Edges(0);
-    private long pendingCalledAt = Ingest.ANY_TIME;
+    /** Null until it first matters. */
+    private volatile @Nullable Boolean sendsRuns;
+
+    private DatedRecords pending = new DatedRecords(0);
     private long sequence;
 
     /** Losses are logged as warnings, through {@link System.Logger}. */
@@ -94,11 +126,7 @@ public final class Producer implements AutoCloseable {
 
     /** @param report see {@link HeldBatches#HeldBatches(TercetClient, Consumer)} */
     public Producer(TercetClient client, Options options, Consumer<String> report) {
-        this(
-                (name, sequence, records, calledAt, onRetry) ->
-                        client.save(name, sequence, records, calledAt, onRetry, TercetClient.Splitting.IF_UNSAVED),
-                new HeldBatches(client, report),
-                options);
+        this(new Cluster(client), new HeldBatches(client, report), options);
     }
 
     Producer(Sender sender, HeldBatches held, Options options) {
@@ -119,8 +147,8 @@ public final class Producer implements AutoCloseable {
     }
 
     /**
-     * Adds a call that was made at this time, in milliseconds since 1970. A batch holds the calls of one minute, so calls
-     * that are added in order are sent faster. Any order gives the same dates.
+     * Adds a call that was made at this time, in milliseconds since 1970. Calls that are added in order are sent
+     * faster. Any order gives the same dates.
      */
     public synchronized void add(long first, long second, long calledAt) {
         if (failure() != null) {
@@ -131,19 +159,18 @@ public final class Producer implements AutoCloseable {
             throw new TercetException(
                     ErrorCode.BAD_RECORD, first + "," + second + " is not two numbers from 1 to " + Numbers.MAX);
         }
-        if (calledAt != Ingest.ANY_TIME && calledAt != pendingCalledAt) {
+        if (calledAt != Ingest.ANY_TIME && calledAt != pending.lastCalledAt()) {
             CallTimeLimits.problemWith(Instant.ofEpochMilli(calledAt)).ifPresent(problem -> {
                 throw new TercetException(
                         ErrorCode.BAD_RECORD, "as milliseconds since 1970, " + problem + ": " + calledAt);
             });
         }
         long minute = calledAt == Ingest.ANY_TIME ? calledAt : Dates.stampOf(Dates.of(calledAt));
-        if (minute != pendingCalledAt) {
+        if (pending.beginsAnotherRun(minute) && !mayJoin(minute)) {
             // With one batch in flight, the caller may count on their order.
-            dispatchIfStill(sequence, options.batchesInFlight > 1);
-            pendingCalledAt = minute;
+            dispatchIfStill(sequence, options.batchesInFlight > 1 && pending.runCount() == 1);
         }
-        pending.add(first, second);
+        pending.add(first, second, minute);
         if (pending.size() >= options.batchRecords) {
             dispatch(SHARES_OF_A_SLOT);
         } else if (pending.size() == 1) {
@@ -152,6 +179,19 @@ public final class Producer implements AutoCloseable {
                             options.linger.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread)
                     .execute(() -> dispatchIfStill(lingering, false));
         }
+    }
+
+    /** Whether the pending batch can take a run of this minute. An undated record cannot be in a run. */
+    private boolean mayJoin(long minute) {
+        if (minute == Ingest.ANY_TIME || pending.lastCalledAt() == Ingest.ANY_TIME || pending.runCount() >= MOST_RUNS) {
+            return false;
+        }
+        Boolean known = sendsRuns;
+        if (known == null) {
+            known = sender.takesRuns();
+            sendsRuns = known;
+        }
+        return known;
     }
 
     /** Waits until everything added so far is acknowledged. */
@@ -203,11 +243,10 @@ public final class Producer implements AutoCloseable {
 
     /** If this fails, the batch is either still pending or has failed the producer, and no slot is held for it. */
     private void dispatch(int taken) {
-        Edges batch = pending;
+        DatedRecords batch = pending;
         long batchSequence = sequence;
-        long calledAt = pendingCalledAt;
-        Edges next = new Edges(batch.size());
-        Thread delivery = Thread.ofVirtual().name(name).unstarted(() -> deliver(batchSequence, batch, calledAt, taken));
+        DatedRecords next = new DatedRecords(batch.size());
+        Thread delivery = Thread.ofVirtual().name(name).unstarted(() -> deliver(batchSequence, batch, taken));
         shares.acquireUninterruptibly(taken);
         pending = next;
         sequence++;
@@ -223,10 +262,10 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    private void deliver(long batchSequence, Edges batch, long calledAt, int taken) {
+    private void deliver(long batchSequence, DatedRecords batch, int taken) {
         TercetException failure = died;
         try {
-            save(name, batchSequence, batch, calledAt, false);
+            save(name, batchSequence, batch, false);
             held.awaitRoom();
             failure = null;
         } catch (TercetException e) {
@@ -248,12 +287,13 @@ public final class Producer implements AutoCloseable {
 
     /**
      * A batch that is too much to count or to carry at once is sent in halves, which are numbered apart from whole batches.
+     * So is one whose runs are refused, as by a node that has not yet heard of the cluster's new format.
      *
      * @param isResend whether its records have been counted as acknowledged already
      */
-    private long save(String producer, long batchSequence, Edges batch, long calledAt, boolean isResend) {
+    private long save(String producer, long batchSequence, DatedRecords batch, boolean isResend) {
         try {
-            long stamp = sender.save(producer, batchSequence, batch, calledAt, this::countRetry)
+            long stamp = sender.save(producer, batchSequence, batch.records(), batch.runs(), this::countRetry)
                     .stamp();
             int records = isResend ? 0 : batch.size();
             int batches = isResend ? 0 : 1;
@@ -263,31 +303,20 @@ public final class Producer implements AutoCloseable {
                     producer,
                     batchSequence,
                     new Ingest.Receipt(stamp, batch.size()),
-                    () -> save(producer, batchSequence, batch, calledAt, true));
+                    () -> save(producer, batchSequence, batch, true));
             return stamp;
         } catch (TercetException e) {
-            if (e.code() != ErrorCode.TOO_LARGE || batch.size() == 1) {
+            if (e.code() == ErrorCode.BAD_REQUEST && batch.runCount() > 1) {
+                sendsRuns = false;
+            } else if (e.code() != ErrorCode.TOO_LARGE || batch.size() == 1) {
                 throw e;
             }
             countRetry("a batch is being sent in pieces");
             int half = batch.size() / 2;
             return Math.max(
-                    save(name + "-pieces", pieces.getAndIncrement(), piece(batch, 0, half), calledAt, isResend),
-                    save(
-                            name + "-pieces",
-                            pieces.getAndIncrement(),
-                            piece(batch, half, batch.size()),
-                            calledAt,
-                            isResend));
+                    save(name + "-pieces", pieces.getAndIncrement(), batch.piece(0, half), isResend),
+                    save(name + "-pieces", pieces.getAndIncrement(), batch.piece(half, batch.size()), isResend));
         }
-    }
-
-    private static Edges piece(Edges batch, int from, int until) {
-        Edges piece = new Edges(until - from);
-        for (int i = from; i < until; i++) {
-            piece.add(batch.first(i), batch.second(i));
-        }
-        return piece;
     }
 
     private void countRetry(String reason) {

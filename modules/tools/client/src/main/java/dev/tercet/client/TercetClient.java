@@ -203,24 +203,44 @@ public final class TercetClient extends Requests {
                 records.size() > 1 ? splitting : Splitting.NEVER);
     }
 
+    /** The same, for calls of one time or several. Several need {@link Offsets#FORMAT}. */
+    Receipt save(
+            String producer,
+            long sequence,
+            Edges records,
+            List<Offsets.Run> runs,
+            Consumer<String> onRetry,
+            Splitting splitting) {
+        if (runs.size() == 1) {
+            return save(producer, sequence, records, runs.getFirst().calledAt(), onRetry, splitting);
+        }
+        byte[] body = bodyOf(new Offsets.Head(null, runs), records);
+        String described = NodeClient.naming(producer, sequence) + "&runs=true";
+        return save(producer, sequence, (node, notAfter) -> node.send(described, body, notAfter), onRetry, splitting);
+    }
+
     /**
      * The same, for a batch that moves {@link Offsets}. It fails with CONFLICT if they are not where it expects them, and
      * with TOO_LARGE if it should go in pieces. The first piece then finds out whether it was saved whole after all.
      */
     public Receipt save(Offsets.Head head, Edges records, Consumer<String> onRetry) {
-        byte[] line = Json.write(head);
-        byte[] packed = NodeClient.pack(records);
-        byte[] body = ByteBuffer.allocate(line.length + 1 + packed.length)
-                .put(line)
-                .put((byte) '\n')
-                .put(packed)
-                .array();
+        byte[] body = bodyOf(head, records);
         return save(
                 null,
                 0,
                 (node, notAfter) -> node.send("&offsets=true", body, notAfter),
                 onRetry,
                 records.size() > 1 ? Splitting.ALWAYS : Splitting.NEVER);
+    }
+
+    private static byte[] bodyOf(Offsets.Head head, Edges records) {
+        byte[] line = Json.write(head);
+        byte[] packed = NodeClient.pack(records);
+        return ByteBuffer.allocate(line.length + 1 + packed.length)
+                .put(line)
+                .put((byte) '\n')
+                .put(packed)
+                .array();
     }
 
     private interface Sending {

@@ -4,21 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest {
     private static final Producer.Options ONE_BY_ONE = new Producer.Options(1, 2, Duration.ofDays(1));
+    private static final Producer.Options LARGE = new Producer.Options(20_000, 2, Duration.ofDays(1));
+    private static final long NOON = 1_700_000_040_000L;
+    private static final long MINUTE = 60_000;
 
     @Test
     void aBatchWhoseThreadDiedOfAnErrorFailsTheFlush() {
@@ -104,6 +111,92 @@ class ProducerTest {
         LongStream.rangeClosed(0, 16).forEach(minute -> producer.add(1, 2, 1_700_000_000_000L + 60_000 * minute));
 
         assertThat(producer.flush().batches()).isEqualTo(17);
+    }
+
+    @Test
+    void aDayOfCallsGoesInOneBatchAndEachKeepsItsMinute() {
+        RunTaker cluster = new RunTaker(Integer.MAX_VALUE, ErrorCode.TOO_LARGE);
+        Producer producer = new Producer(cluster, nothingLost(), LARGE);
+        Map<Long, Long> minutes = addCalls(producer, 1_441);
+
+        assertThat(producer.flush().batches()).isEqualTo(2);
+        assertThat(cluster.times).isEqualTo(minutes);
+    }
+
+    @Test
+    void undatedRecordsShareNoBatchWithDatedOnes() {
+        RunTaker cluster = new RunTaker(Integer.MAX_VALUE, ErrorCode.TOO_LARGE);
+        Producer producer = new Producer(cluster, nothingLost(), LARGE);
+        producer.add(1, 9);
+        producer.add(2, 9, NOON);
+        producer.add(3, 9, NOON - MINUTE);
+        producer.add(4, 9);
+
+        assertThat(producer.flush().batches()).isEqualTo(3);
+        assertThat(cluster.times)
+                .isEqualTo(Map.of(1L, Ingest.ANY_TIME, 2L, NOON, 3L, NOON - MINUTE, 4L, Ingest.ANY_TIME));
+    }
+
+    @Test
+    void thePiecesOfARefusedBatchKeepTheirMinutes() {
+        for (ErrorCode refusal : List.of(ErrorCode.TOO_LARGE, ErrorCode.BAD_REQUEST)) {
+            RunTaker cluster = new RunTaker(1, refusal);
+            Producer producer = new Producer(cluster, nothingLost(), LARGE);
+            Map<Long, Long> minutes = addCalls(producer, 13);
+
+            assertThat(producer.flush().records()).isEqualTo(minutes.size());
+            assertThat(producer.progress().retries()).isPositive();
+            assertThat(cluster.times).isEqualTo(minutes);
+        }
+    }
+
+    @Test
+    void aBatchThatIsBadForAnotherReasonThanItsRunsFailsTheProducer() {
+        Producer producer = new Producer(new RunTaker(0, ErrorCode.BAD_REQUEST), nothingLost(), LARGE);
+        addCalls(producer, 13);
+
+        assertThat(failureOf(producer::flush)).isEqualTo(ErrorCode.BAD_REQUEST);
+    }
+
+    /** Adds three calls for each minute, and returns the minutes by the callers. */
+    private static Map<Long, Long> addCalls(Producer producer, int minutes) {
+        Map<Long, Long> added = new HashMap<>();
+        for (long call = 0; call < 3L * minutes; call++) {
+            producer.add(call + 1, 9_999, NOON + call * MINUTE / 3);
+            added.put(call + 1, NOON + call / 3 * MINUTE);
+        }
+        return added;
+    }
+
+    /** Reads the runs as a node does, and refuses a batch that has too many. */
+    private static final class RunTaker implements Producer.Sender {
+        final Map<Long, Long> times = new ConcurrentHashMap<>();
+        private final int mostRuns;
+        private final ErrorCode refusal;
+
+        RunTaker(int mostRuns, ErrorCode refusal) {
+            this.mostRuns = mostRuns;
+            this.refusal = refusal;
+        }
+
+        @Override
+        public Ingest.Receipt save(
+                String producer, long sequence, Edges records, List<Offsets.Run> runs, Consumer<String> onRetry) {
+            if (runs.size() > mostRuns) {
+                throw new TercetException(refusal, "too many runs");
+            }
+            new Offsets.Head(null, runs)
+                    .byTime(records, 0)
+                    .forEach((time, calls) -> IntStream.range(0, calls.size())
+                            .forEach(i ->
+                                    assertThat(times.put(calls.first(i), time)).isNull()));
+            return new Ingest.Receipt(700, records.size());
+        }
+
+        @Override
+        public boolean takesRuns() {
+            return true;
+        }
     }
 
     private static HeldBatches nothingLost() {
