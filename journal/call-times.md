@@ -8,7 +8,7 @@ Since format 10, [an earlier call lowers the date](first-calls.md), and the scra
 
 | Option | Cost | Outcome |
 |---|---|---|
-| Begin a new batch whenever the minute changes | A batch for each row of a shuffled file, and a repeat may come before its first call | Only the Java `Producer` does this, for callers who add in order |
+| Begin a new batch whenever the minute changes | A batch for each row of a shuffled file, and a repeat may come before its first call | The Java `Producer` does this only before format 11 |
 | Sort, and send eight batches at a time | Batches overtake each other, so a date can be some minutes late | Not built |
 | Sort, and wait after each minute | 1,440 waits for a day's file, however small. At 0.1 s each that is over two minutes (computed) | The Python client, which sends one batch at a time anyway |
 | **Sort, and send in rounds of 262,144 records, in which a repeat travels with its edge's first call** | A hash look-up for each record, and one wait a round | Chosen for files |
@@ -38,9 +38,20 @@ Sending side by side from Python would have ended its promise that the first so 
 | Python, with runs | **1.5, 1.6, 0.6** |
 | `tercet ingest`, with its own start | 7.7, 7.2 |
 
-The dates of all 54,537 edges of one such day were compared with the frame, and were right. The command still sends a batch for each minute. `bin/time-calls` now times both.
+The dates of all 54,537 edges of one such day were compared with the frame, and were right. `bin/time-calls` now times both.
 
-That script ran once on the same small cluster with `--records 1000000`, and every count was right. Its worst gap is the command's dated day: 10.1 s for 1,000 records and 19.7 s for a million, where undated Parquet took 3.9 and 6.1 s, and Python's dated day 1.6 and 7.2 s.
-The Java producer could send runs too. But it would first have to learn the cluster's format, since a refused batch of hundreds of minutes would go in pieces one after another.
+That script ran once on the same small cluster with `--records 1000000`, and every count was right. Its worst gap was the command's dated day: 10.1 s for 1,000 records and 19.7 s for a million, where undated Parquet took 3.9 and 6.1 s, and Python's dated day 1.6 and 7.2 s.
+
+So the Java producer, which the command uses, now sends runs too, up to 1,440 in a batch. It first asks for the cluster's format, since a refused batch of hundreds of minutes would go in pieces one after another.
+If it gets no answer at once, it keeps to a batch for each minute. The two commands took turns against one cluster of five nodes on four cores. Each sent a shuffled file to the farthest site, with `--wait`.
+
+| Seconds, with the command's start | `1a3a78be` | With runs | Batches |
+|---|--:|--:|--:|
+| 62,544 calls of one day | 16.6, 13.3, 12.6 | **6.9, 5.8, 6.2** | 1,441 and 4 |
+| 62,544 calls of 20 days | 19.8 | **6.3** | 3,688 and 5 |
+| A million calls of one day | 20.2, 18.0, 18.6 | **14.4, 14.9, 14.3** | 1,441 and 50 |
+
+The dates of all 49,516 edges were compared with the file, once for each of the first two rows, and were right. One whole run of `bin/time-calls --records 1000000` then had every count right, and the dated day took 2.9 s for 1,000 records.
+A million took 14.4 s, which is still its worst gap: Python took 6.4 s, and the command 11.1 s for undated CSV at the nearest site. We have not looked for the cause of that.
 
 **What the timing missed.** We had tried only one day, which is 1,440 runs. A frame of 20 days makes batches of 10,000 runs, and each stopped a lane's leader for 11 s: `ingest.TrafficMix` walked all of a batch's sections once for each section. It now takes one pass.

@@ -65,3 +65,35 @@ These sizes are read from the profile.
 
 The cost is the number of events times the length of the code that each runs cold. Halving it needs half of the events: fewer lanes, one log for a batch and its receipt, reads of T that are no writes in ZooKeeper, and one message an epoch between any two nodes.
 Each of those is a change of the protocol. For a user, fewer and larger nodes still save more than all of them.
+
+## A last look
+
+**The goal is still missed.** One run of `bin/cost paced --depth sample`, just after `1a3a78be`, had 32 cores. It was under the profiler, and every answer was right. No other build ran beside it, and this machine's speed varies, so only the shares can be compared with other tables.
+
+| Cores, and thousands of switches a second | At 5,000 records/s | `carrier` at 2M/s |
+|---|--:|--:|
+| Workers and the common pool: counting, files | 0.36, 3.3 | 7.62, 8.3 |
+| The tasks' thread, with gossip and the polls | 0.85, 4.9 | 1.30, 5.3 |
+| Calls and tunnels | 0.57, 6.1 | 1.06, 6.3 |
+| The compilers | 0.49, 0.8 | 0.96, 1.1 |
+| ZooKeeper and its clients | 0.51, 7.9 | 0.66, 7.1 |
+| BookKeeper and its clients | 0.42, 5.9 | 1.10, 6.9 |
+| HTTP | 0.13, 0.9 | 0.22, 1.1 |
+| The collector | 0.01, 0.0 | 0.14, 0.3 |
+| **All, with the smaller ones** | **3.43, 31.2** | **13.19, 37.7** |
+
+So the fixed cost is a quarter of the busy cores at 2M/s. Those are 0.77 times the release's, and halving the fixed cost would make that about 0.67, not 0.55.
+
+No place in it is large. Of the nearly idle cluster's samples, waking and sleeping have 12%, Jackson 3.7%, gossip's own tasks 1.7%, the graphs' reviews of their roles 1.5%, the logs' files 1.4%, the tunnels' ticks 1.3%, the lanes' reviews 1.0% and the choice of routes 0.9%.
+Most of those polls are how a failure is noticed, so a slower pace would notice it later. At 2M/s the largest place outside the counting is what runs inside `LogFolder.withFile`, with 5.6%.
+
+| Tried | Result | |
+|---|---|---|
+| The stall watch keeps the device's statistics open | From 0.8% of the samples to 0.1% | Merged |
+| The bookie asks for its free space without reading the table of mounts | From 0.4% to under 0.1% | Merged |
+| Huge pages for the classes' data and the C heap, forced with `MADV_COLLAPSE` in five of ten idle nodes | Against the other five, their tasks and network went from 1.05, 1.07 and 1.10 to 1.03, 1.02 and 1.03 | Not built. It is 4% in one run, the JVM has no option for it, and it takes memory |
+
+The first two shares before the change are from six nodes on four saturated cores, and leave out the compilers. Together they are about a hundredth, which no timing of a whole cluster can show.
+
+**Wrong guesses.** We expected much recompiling, but after five minutes only 522 of one node's 5,319 optimised methods were discarded ones, though the collector may have freed others. We also hoped to time changes on four cores, but with the usual compilers even six nodes at 3,000 records/s saturate them.
+And `LogFolder` opens its file for each call, so each sync also syncs every folder above it. That is only 0.2% of the processor time, and its cost on a real device is not measured.
