@@ -85,7 +85,7 @@ Each of those is a change of the protocol. For a user, fewer and larger nodes st
 So the fixed cost is a quarter of the busy cores at 2M/s. Those are 0.77 times the release's, and halving the fixed cost would make that about 0.67, not 0.55.
 
 No place in it is large. Of the nearly idle cluster's samples, waking and sleeping have 12%, Jackson 3.7%, gossip's own tasks 1.7%, the graphs' reviews of their roles 1.5%, the logs' files 1.4%, the tunnels' ticks 1.3%, the lanes' reviews 1.0% and the choice of routes 0.9%.
-Most of those polls are how a failure is noticed, so a slower pace would notice it later. At 2M/s the largest place outside the counting is what runs inside `LogFolder.withFile`, with 5.6%.
+Most of those polls are how a failure is noticed, so a slower pace would notice it later. At 2M/s the largest of these places is what runs inside `LogFolder.withFile`, with 5.6%. On three nodes at 200,000 records/s it had only 1.9%, in equal parts for opening, writing and syncing, so the larger share is not explained.
 
 | Tried | Result | |
 |---|---|---|
