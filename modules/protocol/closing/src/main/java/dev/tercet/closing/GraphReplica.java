@@ -225,11 +225,11 @@ final class GraphReplica implements HostedParts.Replica {
     private void keepChoosingRole() {
         while (true) {
             race.review(store.hasRoomToCompute());
-            waking.review(reported, election.behindMillis(store.logged()), election.needsBoth());
+            waking.review(reported, election.behindMillis(store.logged()), election.needsBoth(), standby.isSpared());
             standing.observe(applied(), lead(), election.bestElsewhere());
             reported = currentState();
             election.review(store.logged(), store.hasRoomToCompute());
-            store.standBy(standby.standsBy());
+            store.standBy(standby.isSpared());
             Team next = election.choose(
                     reported == State.READY, applied(), leader.stopwatch().waitingMillis());
             boolean leads = !next.isNobody();

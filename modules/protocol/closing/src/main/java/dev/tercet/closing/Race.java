@@ -70,9 +70,12 @@ final class Race {
                                 && peers.fitness(state.self()) != Fitness.STOPPING);
     }
 
-    /** Whether the replica should be hot, so that it could race. */
+    /** Whether the replica should be hot, so that it could race. One that is alone keeps its cache through any slowness. */
     boolean wantsItHot() {
-        return isWanted() || isAllowed() && leeway.staysWarm() && isFit();
+        return isWanted()
+                || isAllowed()
+                        && leeway.staysWarm()
+                        && (isAlone ? peers.fitness(state.self()) != Fitness.STOPPING : isFit());
     }
 
     /** Whether it costs nobody anything if this replica computes and loses, so that it has no reason to give way. */

@@ -30,6 +30,7 @@ final class Standby {
     private final long samplePeriod;
 
     private boolean isAsked;
+    private boolean isSpared;
     private boolean siteStandsBy;
     private boolean standsBy;
     private boolean samples;
@@ -58,17 +59,24 @@ final class Standby {
             boolean hasMemory,
             List<From<GraphReport>> here,
             List<From<GraphReport>> atHome) {
-        isAsked = !here.isEmpty()
-                && atHome.stream().anyMatch(leader -> leader.report().lead().role() == Lead.Role.BOTH_SITES);
+        boolean homeAsks =
+                atHome.stream().anyMatch(leader -> leader.report().lead().role() == Lead.Role.BOTH_SITES);
+        isAsked = homeAsks && !here.isEmpty();
         // A team can only compute as a whole, so its first part decides, and the others do as that does.
         boolean relieves = relief == null
                 ? isAsked && here.getFirst().report().lead().leads()
                 : relief.isNeeded(isAsked, least(here, GraphReport::credited), atHome, hasMemory);
+        isSpared = homeAsks && !relieves;
         siteStandsBy = isAsked && !relieves;
         slowest = least(here, GraphReport::logged);
         standsBy = counted(Counter.GRAPH_STANDBYS, standsBy, siteStandsBy && isInTeam);
         samples = counted(
                 Counter.GRAPH_SAMPLES, samples, standsBy && slowest < (logged + 1) / samplePeriod * samplePeriod);
+    }
+
+    /** Whether the home site counts for this one, so that T waits for no replica here, even if the team here lacks a part. */
+    boolean isSpared() {
+        return isSpared;
     }
 
     /** Whether this replica would lead, if its site did not stand by. */

@@ -1,6 +1,8 @@
 package dev.tercet.closing;
 
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.GraphReport.State;
@@ -19,7 +21,8 @@ import java.util.Set;
  * {@linkplain Race race}, and if the other site has no able replica. A wrong guess costs memory or time, and cannot change a result.
  *
  * <p>Nobody wakes because another replica is behind. A waking takes memory and time from the node's other replicas, so in
- * an overload each would cause the next (journal/storing-replicas.md).
+ * an overload each would cause the next (journal/storing-replicas.md). For the same reason a shadow that stands by
+ * stays with a slow twin that is ready, unless that machine crawls and this one has room (journal/steady-twins.md).
  */
 final class Waking {
     /** A replica in one of these states is hot, or soon could be. */
@@ -54,15 +57,18 @@ final class Waking {
      *
      * @param behindMillis how far this replica's log trails the most advanced one that is ready
      * @param races whether it should compute beside its twin
+     * @param isSpared whether the duty's home site counts for this one
      */
-    void review(State own, long behindMillis, boolean races) {
+    void review(State own, long behindMillis, boolean races, boolean isSpared) {
         long now = scheduler.monotonicMillis();
         if (own == State.WAKING) {
             wakingMillis = now - wokenMillis;
         }
         // A move may drop the site's hot replica as soon as the new one is full, so that one fills awake.
         boolean isWanted = state.record().isFilling(part, state.self())
-                || (peers.isSettled() ? isWanted(own, behindMillis <= tuning.fallenBehindMillis, races) : isAwake);
+                || (peers.isSettled()
+                        ? isWanted(own, behindMillis <= tuning.fallenBehindMillis, races, isSpared)
+                        : isAwake);
         if (isWanted) {
             wokenMillis = isAwake ? wokenMillis : now;
             wantedMillis = now;
@@ -73,11 +79,12 @@ final class Waking {
         }
     }
 
-    private boolean isWanted(State own, boolean isNear, boolean races) {
+    private boolean isWanted(State own, boolean isNear, boolean races, boolean isSpared) {
         List<String> neighbours = state.record().topology().nodeNames(state.site());
         List<GraphReport> twins = new ArrayList<>();
         boolean isFirst = true;
         boolean isOnlySite = true;
+        boolean staysWithTwin = false;
         for (From<GraphReport> other : peers.graphs(part)) {
             if (other.node().equals(state.self())) {
                 isFirst = twins.stream()
@@ -85,6 +92,7 @@ final class Waking {
             } else if (ABLE.contains(other.report().state())) {
                 if (neighbours.contains(other.node())) {
                     twins.add(other.report());
+                    staysWithTwin |= isSpared && !isAwake && shouldKeepShadow(other);
                 } else {
                     isOnlySite = false;
                 }
@@ -101,12 +109,35 @@ final class Waking {
                             || twins.stream()
                                     .noneMatch(twin -> twin.state().isHot() || !isNear && twin.state() == State.WAKING);
         }
+        if (staysWithTwin) {
+            return false;
+        }
         // Storing is the fastest way to gain ground, so it first gets all that the twin has.
         return isFirst
                 && twins.stream()
                         .allMatch(twin -> twin.state() == State.STORING
                                 ? !isFarBehind(store.logged(), twin.logged())
                                 : isNear && store.hasRecentFiles());
+    }
+
+    /** T does not wait for a shadow that is spared, and a node that has only lost a race has time for it. */
+    private boolean shouldKeepShadow(From<GraphReport> twin) {
+        Fitness fitness = peers.fitness(twin.node());
+        boolean hasOnlyLostARace = fitness == Fitness.SLOW && peers.fitnessForRoles(twin.node()) == Fitness.FIT;
+        return twin.report().state() == State.READY
+                && fitness != Fitness.STOPPING
+                && (hasOnlyLostARace || carriesAPartAlone());
+    }
+
+    /** Whether the twin of one of this node's home parts is slow or down, so that T waits for this machine. */
+    private boolean carriesAPartAlone() {
+        ClusterRecord record = state.record();
+        List<String> neighbours = record.topology().nodeNames(state.site());
+        return record.partsOf(state.self()).stream()
+                .filter(held -> record.layout().plan().home(held.duty()) == state.site())
+                .flatMap(held -> record.replicas(held).stream())
+                .filter(node -> neighbours.contains(node) && !node.equals(state.self()))
+                .anyMatch(twin -> !peers.isAlive(twin) || peers.fitness(twin) != Fitness.FIT);
     }
 
     private boolean isFarBehind(long epoch, long other) {

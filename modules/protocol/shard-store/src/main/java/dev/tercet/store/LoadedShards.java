@@ -242,10 +242,10 @@ final class LoadedShards implements AutoCloseable {
      * Takes each shard through those of the logged epochs that lie ahead of it. They share one offload, since a restart
      * may replay hundreds of thousands. Other tasks may meanwhile see the shards' epochs grow. Needs the lock.
      */
-    void replay(List<LoadedShard> moving, List<Chunk.Item> items) {
+    void replay(List<LoadedShard> moving, List<Chunk.Item> items, Workers allowed) {
         shards.values().forEach(LoadedShard::finishPacking);
         try {
-            Workers some = workers.forInput(
+            Workers some = allowed.forInput(
                     items.stream().mapToLong(item -> item.payload().length).sum());
             scheduler.offload(() -> some.forEach(REPLAY_JOBS, job -> {
                 List<LoadedShard> own = moving.stream()

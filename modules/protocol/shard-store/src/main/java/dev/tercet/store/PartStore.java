@@ -147,7 +147,10 @@ public final class PartStore implements AutoCloseable {
         return opened != null && node.memory.couldCacheToo(opened);
     }
 
-    /** A replica that stands by keeps a follower's small cache, even while it computes. Any task may call this. */
+    /**
+     * A replica that stands by keeps a follower's small cache, even while it wakes or computes, and replays on only some of
+     * the threads. Any task may call this.
+     */
     public void standBy(boolean standsBy) {
         if (opened != null) {
             opened.standingBySinceMillis =

@@ -47,7 +47,7 @@ final class Replayer {
             for (int from = 0, to; from < items.size(); from = to) {
                 to = endOfBatch(items, from, batchBytes);
                 List<Chunk.Item> batch = items.subList(from, to);
-                shards.locked(() -> shards.replay(moving, batch));
+                shards.locked(() -> shards.replay(moving, batch, replica.replayWorkers()));
                 awaitRoom();
             }
         });

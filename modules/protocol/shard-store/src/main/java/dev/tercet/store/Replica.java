@@ -7,6 +7,7 @@ import dev.tercet.feed.Gap;
 import dev.tercet.feed.Patch;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.Workers;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
@@ -47,7 +48,7 @@ final class Replica {
     /** The largest long while it does not follow. */
     long followingSinceMillis = Long.MAX_VALUE;
 
-    /** The same for standing by, which goes on through the samples that it computes. */
+    /** The same for standing by, which goes on while it stores, wakes or computes a sample. */
     long standingBySinceMillis = Long.MAX_VALUE;
 
     private final Stores node;
@@ -111,6 +112,13 @@ final class Replica {
     /** It keeps no shards in memory, and is not loading them. */
     boolean isStoring() {
         return isStoring;
+    }
+
+    /** T does not wait for one that stands by, so it leaves as many threads to the node's leaders as rewrites do. */
+    Workers replayWorkers() {
+        return standingBySinceMillis == Long.MAX_VALUE
+                ? node.platform.workers()
+                : node.platform.scheduler().workers(node.upkeepThreads());
     }
 
     boolean isSummed() {

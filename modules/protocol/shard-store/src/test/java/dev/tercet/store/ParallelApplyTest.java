@@ -14,6 +14,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,7 @@ class ParallelApplyTest {
     @BeforeEach
     void computeALargeEpoch() {
         rig.adapt = ParallelApplyTest::withThreads;
+        machine.setThreads(4);
         rig.setFlowing(false);
         rig.start();
         store = rig.store("a-1");
@@ -81,6 +83,16 @@ class ParallelApplyTest {
     }
 
     @Test
+    void aReplicaThatStandsByReplaysOnHalfOfTheThreads() {
+        Replica replica = Objects.requireNonNull(store.opened());
+        assertThat(replica.replayWorkers().threads()).isEqualTo(4);
+
+        store.standBy(true);
+
+        assertThat(replica.replayWorkers().threads()).isEqualTo(2);
+    }
+
+    @Test
     void changesThatDoNotFitOneShardLeaveNothingInTheOthers() {
         List<Changes> repeated = new ArrayList<>(changes);
         repeated.addFirst(changes.getFirst());
@@ -97,7 +109,7 @@ class ParallelApplyTest {
                 Scheduler.class.getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
                     try {
                         return method.getName().equals("workers")
-                                ? new Workers(4)
+                                ? new Workers((int) arguments[0])
                                 : method.invoke(platform.scheduler(), arguments);
                     } catch (InvocationTargetException thrown) {
                         throw thrown.getCause();
