@@ -77,7 +77,7 @@ The build has the other changes of its day too, so no figure is the gain of one 
 | `crowded`, its first run | 1.15; **3.08** | 5.1 | 3.8 s, and over 2 s for 8 s | About 1.4 s, and once 2.4 | 27.8 |
 
 **Both miss the goal of 2 s, mostly in the onset.** In `stragglers` that was our own fault. Twins woke 7 s into the cold start, and by our reading of the wakings its overload sent them to rest. Those at Oslo and Madrid came back at 71 s, so the slow node had no warm twin at 55 s.
-We had removed the wait after a late T, trusting the processors' load, and so walked into [the same trap again](racing.md#the-yardstick). The first rest now lasts 10 s in place of 60, and still doubles. **That was not timed.**
+We had removed the wait after a late T, trusting the processors' load, and so walked into [the same trap again](racing.md#the-yardstick). The first rest now lasts 10 s in place of 60, and still doubles. [A later run](#what-the-onset-waits-for) had warm twins in time.
 
 In `crowded` the twins were warm. Six nodes slowed at once, and took 3 to 7 s to give up their roles. The worst epoch was tallied after 1.5 s and published after 3.2, while crawling nodes were shedding their roles. We did not find out why.
 Its calm half minute had delays of 1.1 s, where the other run had 0.8. We never found what had doubled the cold start, nor which change has cured it.
@@ -85,6 +85,41 @@ Its calm half minute had delays of 1.1 s, where the other run had 0.8. We never 
 An earlier pair of runs was void, since the host took 6 to 10 cores.
 
 **What racing costs at the peak was not measured.** By the rule, and in `LeewayTest`, no race goes on beyond 85% of the processors, and no twin stays warm beside other leaders in an overload. Sites of two or three nodes never race unless a leader is slow.
+
+## What the onset waits for
+
+These are single runs as above, of 110 s, with the trouble from 55 s on. The build had the changes of the next section and `sooner-verdicts.patch`. `experiments/racing/onset.py FOLDER 54 65` lines the steps up.
+A mistake in our command lost the suite's own table, so we have neither their p99 nor the recount's verdict. The delays are the worst of each second's batches.
+
+| Run | Calm, s | The onset's worst, s | Seconds over 2 s in it | Later, at worst | The cold start's worst, s |
+|---|--:|--:|--:|---|--:|
+| `stragglers` | 0.8 | 5.2 | 6 | 2.0, and 2.3 at the death | 11.6 |
+| `crowded` | 0.8 | 2.7 | 7 | 1.6 | 11.5 |
+
+**Both still miss the goal, and we were wrong to expect that the twins were the reason.** In `stragglers` the warm twin joined after 0.6 s, and the next epochs were published within 1.0 s.
+The slow node shed its roles after 1.7 s. But its lane's [handover](lane-handover.md) then took 3.0 s, since the successor first waits for the readers, and then for a node that stood still for up to 0.7 s at a time.
+Meanwhile that site's acknowledgements took up to 4.4 s, and they needed 3 s more to recover. The cure is probably to fence a leader that is this slow. That leaves batches in doubt, and costs what a death does, so it was not tried.
+
+In `crowded` twins joined after 1.0 to 1.9 s, and by then epochs began 1.1 s after their stamps. The processors were nearly full, so that backlog stayed for five seconds. It was gone within three once stamps had become coarse, which they did only 5 s into the trouble.
+
+The patch judges a badly crawling machine by two pulses of 250 ms, and gossips each verdict at once. Verdicts still came after 1.7 s, and after 3.3 to 5.9 s in `crowded`, where they had taken 3 to 7. So it showed no gain worth more verdicts at the real size, and is not in the product.
+
+The cold starts were twice as slow as in the runs above, and nearly as slow as those [before](racing.md#the-yardstick). We did not find the cause, nor any cure for the one at the real size.
+
+## Shadows that get in the way
+
+[The worst ten seconds at 6M/s](where-time-goes.md#what-stands-in-the-way-now) came just after a machine had loaded a shadow's graph, while its twin was slow. That run's logs were gone, so we read the rules, and reproduced these in the simulation.
+On 40 overloaded machines, 23 verdicts of slowness came with 79 loads in under three minutes. In most of them the loser had indeed taken about twice as long for a record as its twin.
+
+| What happened | Now |
+|---|---|
+| A slow node gave its shadow away too, and took it back a minute later. Each was a load, though T waits for no shadow that stands by | A node that has only lost a race keeps it. One that crawls keeps it while the other machine has a home part whose twin is slow or down. It still moves once its replica is not ready, or its node stops |
+| **A shadow that woke counted as a leader when the cache was shared out,** until 5 s after it was ready. In the test the home part lost over a quarter of its memory | It has a follower's cache whenever its home site counts for it |
+| Its replay took all threads, and so left the home part's passes without helpers | It takes half of them, as rewrites do |
+| A twin whose node shed its roles went back to storing, and returned cold | If it has its machine to itself, it follows in memory |
+
+`SparedShadowTest` and `ParallelApplyTest` hold these. **Their gain was not timed,** since it needs caches on real disks. The price is that a shadow may take up to twice as long to wake after a death.
+We did not put that waking off altogether: a shadow site whose team lacks a part copies whole changes, and could not stand in for its home.
 
 ## The length of an epoch
 

@@ -43,7 +43,7 @@ Every replica starts by storing. `closing.Waking` works the rest out from gossip
 4. A replica wakes to write its own files if it has failed to take one for 15 s, or if another replica needs a newer file for a repair.
 5. A replica that a move is filling is hot, since the move may drop the old hot one as soon as it ends.
 
-One that is no longer wanted stays hot for ten times as long as its waking took, between 5 s and a minute.
+A shadow that stands by [may stay with a slow machine](steady-twins.md#shadows-that-get-in-the-way). One that is no longer wanted stays hot for ten times as long as its waking took, between 5 s and a minute.
 
 **What failed.** The first rule woke both storing replicas whenever either site had no `READY` one. It passed every seed that we ran. But in `BusyFollowerTest`, where rewrites limit the cluster, a replica that fell 7.5 s behind woke two others.
 Those doubled their nodes' deltas, which made those nodes fall behind, and so on round the cluster. T grew 42 s old, with well over a hundred changes of state in six minutes. Now nobody wakes because another is merely behind, and the same run has two wakings. T still reaches 28 s there, against 47 s before there were storing replicas.

@@ -6,6 +6,6 @@
 
 **Cause.** A part had one leader at a site. A handover had first to notice the trouble, which took two spells of 3 s, and then to wake a twin. The backlog of that time was enough for refusals.
 
-**Fix so far.** [Twins race](../racing.md). Where they do so all the time, one machine's trouble does not show. Where the processors are too few for that, as on the yardstick, its onset still delays T. A twin that only follows is [called when its leader is overdue](../steady-twins.md#calling-a-warm-twin), which hides a death. That page has the figures.
+**Fix so far.** [Twins race](../racing.md). Where they do so all the time, one machine's trouble does not show. Where the processors are too few for that, as on the yardstick, its onset still delays T. A twin that only follows is [called when its leader is overdue](../steady-twins.md#calling-a-warm-twin), which hides a death. That page has the figures. If the slow machine leads a lane, the onset now [waits mostly for that lane's handover](../steady-twins.md#what-the-onset-waits-for).
 
 **Test.** `StragglersTest.soDoHostsThatAreSlowStallAndDie` now meets the goal of 2 s. Its simulated processors are never short, so only the yardstick shows what is left.
