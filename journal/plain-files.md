@@ -65,7 +65,8 @@ Two more cases came later. An empty line above `0 1` had passed for SNAP's comme
 A list that counts from 0 and is in no order has the same bytes with the header as with the edge, so that row is counted. `ColumnNumbers` holds all of this. `ingest` rejects the id 0, and Python reads no files, so only `count` had the fault.
 
 **Files as people save them.** Six samples were written again in 263 ways, with other encodings, delimiters, titles, dates and stray cells. Four samples were counted, and two ingested into one cluster, which ended with just the 33 true edges. One silent fault showed: a NUL or a terminal's colour code made a second vertex of a name. That is now a bad line. Names that differ in case, by a full stop, in width or by markup are still different vertices.
-Files made by hand showed two more, each of which added an edge: a header that came again in another case, and a line of sizes with the edges first.
+Files made by hand showed two more, each of which added an edge: a header that came again in another case, and a line of sizes with the edges first. A no-break space or a mark of direction beside a name made a second vertex too, and is now dropped.
+Among names, a later header with other words, such as `source,target` below `from,to`, is still read as an edge.
 
 ## Quotes and folders
 

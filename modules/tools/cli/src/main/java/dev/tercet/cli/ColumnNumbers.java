@@ -29,6 +29,7 @@ final class ColumnNumbers {
 
     private long laterLine;
     private boolean followsSuchARow;
+    private boolean comesTwiceInARow;
     private boolean endsAnOrder;
 
     /** What the other rows say. */
@@ -53,9 +54,8 @@ final class ColumnNumbers {
         long first = SubscriberReader.digits(row.get(ends.first()).strip());
         long second = SubscriberReader.digits(row.get(ends.second()).strip());
         boolean joinsThem = Math.min(first, second) == 0 && Math.max(first, second) == 1;
-        // Right below one header, no other can stand.
-        boolean mayBeHeader =
-                joinsThem && isOfColumnNumbers(row) && (rows == 0 ? mayBeginWithHeader : !followsSuchARow);
+        boolean mayBeHeader = joinsThem && isOfColumnNumbers(row) && (rows > 0 || mayBeginWithHeader);
+        comesTwiceInARow |= mayBeHeader && followsSuchARow;
         if (!mayBeHeader) {
             linksZeroAndOne |= joinsThem;
             leastId = Math.min(leastId, Math.min(first, second) < 0 ? leastId : Math.min(first, second));
@@ -73,12 +73,13 @@ final class ColumnNumbers {
     }
 
     void atEnd() {
-        if (linksZeroAndOne || rows < 2) {
+        // Twice in a row it is a header and an edge, unless the first file was empty.
+        if (linksZeroAndOne || (comesTwiceInARow && leastId <= 1) || rows < 2 || isAsPublished()) {
             return;
-        } else if (topLine > 0 && !isAsPublished()) {
+        } else if (topLine > 0) {
             throw file.badLine(
                     topLine, DOUBT + "Give --no-header if it is an edge, or --columns 0,1 if it is a header");
-        } else if (topLine == 0 && laterLine > 0 && !hasCommentsAsSnaps && (leastId > 0 || endsAnOrder)) {
+        } else if (laterLine > 0 && (leastId > 0 || endsAnOrder)) {
             throw file.badLine(
                     laterLine,
                     DOUBT + "If a file was joined on here, take its header out. If it is an edge, swap its two ids");

@@ -30,6 +30,9 @@ final class GraphIds implements Ids {
     /** A hash in hexadecimal may happen to look like a number. */
     private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{8,}");
 
+    /** Such as a no-break space or a mark of direction, which nobody sees around a name. */
+    private static final Pattern PADDING = Pattern.compile("^[\\p{Z}\\p{Cf}]+|[\\p{Z}\\p{Cf}]++$");
+
     private static final Pattern LIST = Pattern.compile("[\\s,;|]");
     private static final int SAMPLE_ROWS = 1_000;
 
@@ -186,7 +189,8 @@ final class GraphIds implements Ids {
             throw new Rejected("the file's first ids are names, but this is a number or a gap");
         }
         // An accent may be part of its letter, or follow it.
-        String composed = Normalizer.normalize(name, Normalizer.Form.NFC);
+        String composed =
+                Normalizer.normalize(asWritten ? name : PADDING.matcher(name).replaceAll(""), Normalizer.Form.NFC);
         if (composed.equals(name)) {
             names.add(name);
         } else {

@@ -319,6 +319,19 @@ class CountFormatsTest {
     }
 
     @Test
+    void norDoesUnseenPadding() throws IOException {
+        assertRight("from,to\n" + rows("n%d,n%d\u00a0"));
+        assertRight("from,to\n" + rows("n%d,\u200en%d"));
+    }
+
+    @Test
+    void neitherACommentNorAnEmptyExportExcusesAHeaderAmongLargeIds() throws IOException {
+        assertRefused("line 10", "# calls\n" + rows("10%d\t10%d") + "0\t1\n" + rows("10%d\t10%d"));
+        assertRefused("pandas", "0,1\n0,1\n" + rows("10%d,10%d"));
+        assertRefused("line 9", rows("10%d,10%d") + "0,1\n0,1\n" + rows("10%d,10%d"));
+    }
+
+    @Test
     void aHeaderMayComeAgainInAnotherCase() throws IOException {
         assertRight("from,to\n" + rows("n%d,n%d") + "From,To\n" + rows("n%d,n%d"));
     }
