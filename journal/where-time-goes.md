@@ -236,6 +236,11 @@ The machines now wait mostly for the next epoch, as they should. At 2M/s the nod
 
 Lanes changed their leader three times without a fault, by handovers, and logs moved 27 times in 24 minutes. Status put the capacity at 8.7 to 10M/s while 6M/s ran, which is 21 to 31% under the 12.7M/s that followed.
 
+## With the last fixes
+
+**Once clients leave a machine that has restarted, logs shun a bookie that stalls, and shadows wake less readily, is the p99 within 1.6 s for 15 minutes at 2M/s, and within 2 s at 6M/s through the two faults? If acknowledgements still pause, at which stage?**
+The pauses were seen only on the rented machines, so it takes the same 120.
+
 ## What stands in the way now
 
 The figures are measured, and the cures are guesses.
