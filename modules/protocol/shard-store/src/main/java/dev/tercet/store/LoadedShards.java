@@ -133,10 +133,10 @@ final class LoadedShards implements AutoCloseable {
     }
 
     /** The cache that would hold every page. Strands get equal shares of it, but a young graph's first files come one by one. */
-    long ampleCacheBytes() {
+    long ampleCacheBytes(Collection<StoredFile> files) {
         long[] byStrand = new long[caches.size()];
-        for (LoadedShard loaded : shards.values()) {
-            byStrand[grouping.strandOf(loaded.number, byStrand.length)] += loaded.file.bytes();
+        for (StoredFile file : files) {
+            byStrand[grouping.strandOf(file.shard, byStrand.length)] += file.bytes();
         }
         return byStrand.length * LongStream.of(byStrand).max().orElseThrow();
     }

@@ -18,8 +18,8 @@ import java.util.function.Supplier;
 final class MemoryShares {
     /** Of what a cache is allowed. */
     private static final double LEAST_USED_SHARE = 0.9;
-    /** A cache wants twice the size of its files. */
-    private static final double AMPLE_CACHE_PER_FILE_BYTE = 2 / LEAST_USED_SHARE;
+    /** A cache wants twice the size that holds its files. */
+    private static final double WANTED_PER_AMPLE_BYTE = 2 / LEAST_USED_SHARE;
 
     /** Half pages take half of it, and the rest leaves room for the deltas of a replica that wakes. */
     private static final double LEAST_CACHE_PER_FILE_BYTE = 0.75;
@@ -153,24 +153,21 @@ final class MemoryShares {
                 heldBytes + (onlyFollows ? headroomBytes() : 2 * tuning.wholePageBytes));
         // The others look nothing up, so they get what the first leave, and at least a little for the listings.
         Predicate<Replica> comesFirst = onlyFollows ? other -> !standsBy(other) : other -> !follows(other);
-        long firstFileBytes = replicas.get().stream()
-                .filter(comesFirst)
-                .mapToLong(MemoryShares::cachedBytes)
-                .sum();
-        long restFileBytes = computingFileBytes + followingFileBytes - firstFileBytes;
+        long ampleBytes = ampleBytes(replica);
+        long firstAmpleBytes = ampleBytes(comesFirst);
+        long restAmpleBytes = ampleBytes(comesFirst.negate());
         double restShare = tuning.followerCacheWeight
-                * restFileBytes
-                / Math.max(1, firstFileBytes + tuning.followerCacheWeight * restFileBytes);
-        double restBytes = restFileBytes == 0
+                * restAmpleBytes
+                / Math.max(1, firstAmpleBytes + tuning.followerCacheWeight * restAmpleBytes);
+        double restBytes = restAmpleBytes == 0
                 ? 0
-                : Math.max(restShare * allCacheBytes, allCacheBytes - AMPLE_CACHE_PER_FILE_BYTE * firstFileBytes);
+                : Math.max(restShare * allCacheBytes, allCacheBytes - WANTED_PER_AMPLE_BYTE * firstAmpleBytes);
         double shareBytes = comesFirst.test(replica)
-                ? (allCacheBytes - restBytes) * fileBytes / Math.max(1, firstFileBytes)
-                : restBytes * fileBytes / Math.max(1, restFileBytes);
+                ? (allCacheBytes - restBytes) * ampleBytes / Math.max(1, firstAmpleBytes)
+                : restBytes * ampleBytes / Math.max(1, restAmpleBytes);
         long allowed = Math.max(LoadedShards.LEAST_CACHE_BYTES, (long) shareBytes);
         // A resize empties a small cache, which therefore changes only in large steps. Half pages outlast it.
         long margin = Math.clamp(replica.shards.hasHalfPages() ? 0 : tuning.wholePageBytes, allowed / 50, allowed / 10);
-        long ampleBytes = fileBytes == 0 ? 0 : Math.max(fileBytes, replica.shards.ampleCacheBytes());
         long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * ampleBytes, allowed - margin));
         long size = replica.shards.cacheBytes();
         boolean isOutgrown = size < ampleBytes + ampleBytes / 10
@@ -259,6 +256,18 @@ final class MemoryShares {
     /** Of the files that its cache is for. */
     private static long cachedBytes(Replica replica) {
         return replica.isStoring() ? 0 : replica.files.bytes();
+    }
+
+    /** Of the cache that would hold those files. */
+    private static long ampleBytes(Replica replica) {
+        return replica.isStoring() ? 0 : replica.shards.ampleCacheBytes(replica.files.all());
+    }
+
+    private long ampleBytes(Predicate<Replica> which) {
+        return replicas.get().stream()
+                .filter(which)
+                .mapToLong(MemoryShares::ampleBytes)
+                .sum();
     }
 
     private boolean follows(Replica replica) {

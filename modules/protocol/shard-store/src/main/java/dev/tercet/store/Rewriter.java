@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class Rewriter {
     private static final Logger LOG = LoggerFactory.getLogger(Rewriter.class);
 
+    /** Such a file is soon read again, so it can wait a second until the cache is next sized. */
+    private static final long SMALL_FILE_BYTES = 256 << 10;
+
     private final Replica replica;
     private final Stores node;
     private final Scheduler scheduler;
@@ -315,6 +318,10 @@ final class Rewriter {
 
     private void install(LoadedShard loaded, StoredFile file) {
         file.users++;
+        if (file.bytes() > 2 * loaded.file.bytes() + SMALL_FILE_BYTES) {
+            // The cache has room for files to double. An epoch would read this one's pages again and again.
+            node.memory.resizeCache(replica);
+        }
         shards.locked(() -> {
             StoredFile unused = file;
             if (!loaded.isDropped) {

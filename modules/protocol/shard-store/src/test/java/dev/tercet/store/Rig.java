@@ -50,6 +50,7 @@ import java.util.stream.LongStream;
  */
 final class Rig implements AutoCloseable {
     static final Part PART = new Part(0, 0);
+    static final Part SECOND_PART = new Part(1, 0);
     static final String FOLDER = "graphs/0-0";
     static final List<String> REPLICAS = List.of("a-1", "a-2", "b-1");
     static final long ORIGIN = 1_000;
@@ -72,6 +73,7 @@ final class Rig implements AutoCloseable {
     private final ClusterRecord record;
     private final Tuning tuning;
     private final Map<String, PartStore> stores = new TreeMap<>();
+    private final Map<String, Stores> nodes = new TreeMap<>();
     private final Map<String, Membership> memberships = new TreeMap<>();
     private Progress progress;
     private long sealed = ORIGIN;
@@ -80,6 +82,11 @@ final class Rig implements AutoCloseable {
 
     /** @param cramped whether files are rewritten and logs are trimmed within seconds */
     Rig(long seed, boolean cramped) {
+        this(seed, cramped, List.of());
+    }
+
+    /** @param secondReplicas those of {@link #SECOND_PART}, which the test must create */
+    Rig(long seed, boolean cramped, List<String> secondReplicas) {
         Topology topology = Topologies.of(3, 2, new Settings(100, 1, null, 2, null).withParts(1, 4));
         world = new World(seed, topology);
         tuning = cramped ? Tuning.from(Draw.random(new Random(seed), true)) : Tuning.SHIPPED;
@@ -89,7 +96,7 @@ final class Rig implements AutoCloseable {
                 sites,
                 List.of(1, 2, 0),
                 List.of(List.of(1, 2), List.of(2, 0), List.of(0, 1)));
-        Layout layout = new Layout(plan, List.of(List.of(REPLICAS), List.of(List.of()), List.of(List.of())));
+        Layout layout = new Layout(plan, List.of(List.of(REPLICAS), List.of(secondReplicas), List.of(List.of())));
         record = ClusterRecord.first(7, ORIGIN, topology, layout);
         progress = Progress.initial(record);
         world.scope().spawn("clock", this::keepTime);
@@ -111,6 +118,7 @@ final class Rig implements AutoCloseable {
             membership.start();
             memberships.put(name, membership);
             Stores all = new Stores(platform, membership, new Feeds(platform, membership));
+            nodes.put(name, all);
             if (REPLICAS.contains(name)) {
                 PartStore store = all.create(PART, platform.scope(), FOLDER);
                 stores.put(name, store);
@@ -129,6 +137,10 @@ final class Rig implements AutoCloseable {
 
     PartStore store(String name) {
         return stores.get(name);
+    }
+
+    Stores node(String name) {
+        return nodes.get(name);
     }
 
     Machine machine(String name) {
