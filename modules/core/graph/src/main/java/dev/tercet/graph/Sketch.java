@@ -39,8 +39,11 @@ public final class Sketch {
     static final int HAS_CHECKSUM = 0x40;
     static final int HAS_VALUES = 0x80;
 
-    /** Sorting a record at both sites takes longer than sending the seven bytes of one entry in this many. */
-    private static final int MOST_RECORDS_AN_ENTRY = 16;
+    /**
+     * Dealing a record at the shadow and sorting it at both sites takes longer than sending the seven bytes of one entry in
+     * this many.
+     */
+    private static final int MOST_RECORDS_AN_ENTRY = 8;
 
     /** @param first for changes that are not of edges, all entries */
     private record Split(Changes changes, Entries first, long[] values, Entries second) {}

@@ -72,6 +72,19 @@ class SketchTest {
     }
 
     @Test
+    void recordsAreSortedOnlyIfOneInEightIsAChange() {
+        Together duty = duty();
+        try (Replica _ = duty.replica) {
+            List<Edges> dealt = grouping.deal(among(new Random(1), 600, 2_000));
+            Sketch sketch = new Sketch(
+                    grouping, 0, close(duty, 0, FIRST, dealt, 1, List.of()).getFirst());
+
+            assertThat(sketch.gainsFrom(6L * dealt.getFirst().size())).isTrue();
+            assertThat(sketch.gainsFrom(10L * dealt.getFirst().size())).isFalse();
+        }
+    }
+
+    @Test
     void otherRecordsThanTheHomeSitesAreNoticed() {
         Together duty = duty();
         try (Replica _ = duty.replica) {
