@@ -51,6 +51,8 @@ final class BookieSettings {
         server.setProperty("dbStorage_readAheadCacheBatchBytesSize", MIB);
         server.setProperty("dbStorage_rocksDB_blockCacheSize", 4 * MIB);
         server.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
+        // With the usual 512 bytes, reading a large batch back takes a system call for every hundred records.
+        server.setReadBufferBytes(4 << 10);
         server.setFlushInterval(5000);
         server.setEntryLogSizeLimit((long) FILE_MIB * MIB);
         server.setEntryLogFilePreAllocationEnabled(false);
