@@ -104,6 +104,35 @@ That would fit a `cluster up` which waited its five minutes in vain. Sixteen fur
 
 So that the next failure can be read, `cluster up` now quotes the end of the log of the node that it waited for in vain, and `bin/suite` prints the end of every log after a failed run.
 
+## The other workloads
+
+Each cell is one run of `bin/suite RUN --depth sample` on 32 cores and one virtual disk, in turn, and every checked answer was right. The newer build ran under `bin/cost`, whose profiler slows it a little.
+
+| Run | `3cb1708c`, M records/s | `1a3a78be` | Ratio | Goal | Cores that the host took from each |
+|---|--:|--:|--:|--:|--:|
+| `uneven` | 2.27 | 2.72 | 1.20 | 1.7 | 2.3, 0.6 |
+| `hubs` | 1.59 | 2.47 | 1.55 | 1.7 | 0, 0 |
+| `warm` | 11.4 | 9.8 | **0.86** | 1.5 | 0.2, 1.7 |
+
+**These peaks are not bound by processors alone.** We read the rate every 3 s. `uneven` took 3.5 to 5.8M/s for its first 110M records, and then about 1M/s, with 18 cores idle or waiting for the disk.
+`hubs` ended with 13 idle cores. `warm` took 11 to 17M/s, and then spent 9 s on its last 45M records, probably because its sites do not finish together.
+
+**A leader's cache was too small for its first files.** [That had been mended](settled-speed.md#a-young-graphs-first-rewrites), but only on a node where no replica follows. Beside one, the leaders got 2.2 times their files, and the followers all the rest. Now that shadows stand by, nearly every node has one.
+The shares now go by the cache that would hold the files, and the cache is sized before a much larger file comes into use. `UnevenFilesTest` fails without either change.
+Three nodes on four busy cores, with a fifth of the usual threshold for a rewrite, read 75 to 257 MB/s during their first rewrites. With the change they read 33 to 111, in two runs, of which scrubs may take 48. Their rates were too noisy to compare.
+
+**`warm` was sketched by its records after all.** Sketches took 66 thousandths of the nodes' time, and the shadow dealt every record for them. Only 5% of its records are new, but a batch drops its own repeats, which seems to have taken that past the limit of one in sixteen. The limit is now one in eight. That costs at most 0.9 bytes a record between sites, and the shadow then reads no lanes.
+
+**A bookie read its files in pieces of 512 bytes,** which took 19 thousandths of `warm` on three small nodes. It now reads 4 kB. We did not go further, since a scrub must not be served from an old buffer. This was not timed.
+
+| Not built | Why |
+|---|---|
+| The client sends large slices of a batch, in place of copies of 16 kB | Against a stub, a batch of 800 kB then cost its sender 1.1 to 1.4 ms, and not 2.0. That is under half a core at the peak, and an abandoned request would still read an array that its caller may use again |
+| Credits are split and summed on several threads | Most of a duty's credits are for one region, so the work would have to be divided by ranges of numbers |
+
+A profile of the driver on `uneven` had the compiler, the collector, the generator and the HTTP client at about a fifth to a quarter each. In the nodes, code that the optimising compiler had not reached took only 50 to 56 thousandths.
+Racing began four times in `uneven`, twice in `warm` and three times in `hubs`. What it costs was not measured.
+
 ## The fixed cost
 
 Nothing was changed. A new profile of ten nodes at 5,000 records/s is as flat as [the last](hand-offs.md). Without the compiler, lanes and BookKeeper have 19%, the network 19% and ZooKeeper 11%.

@@ -19,7 +19,7 @@ A *sketch* (`graph.Sketch`) is one part's changes of an epoch, without what the 
 | Ages and dates | They are packed by their range, and only for the first entry |
 
 - **It is a codec, and not a second way to compute.** The home makes a sketch from its change log when somebody reads it (`closing.Sketcher`), so no count waits for that. Any entry can be written out, so it needs no case for hubs, passes, erasures or transfers. A fingerprint covers every entry, age and date.
-- **Each sketch chooses for itself.** It names entries by records only if one record in sixteen is a change, and uses letters only if they would have 64 entries on average. So on `warm` the shadow reads no lanes, and a team of many parts sends no small letters.
+- **Each sketch chooses for itself.** It names entries by records only if one record in [eight](record-cost.md#the-other-workloads) is a change, and uses letters only if they would have 64 entries on average. So on `warm` the shadow reads no lanes, and a team of many parts sends no small letters.
 - **The shadow's parts agree on nothing** (`closing.Tracer`). Each begins at the slowest one's epoch, and traces what it has already logged only for the sake of its letters. None rewinds.
 - **There is one fallback.** If records or letters do not come within 3 s, the fingerprint is wrong, or an epoch would take over a sixth of the heap, the part copies whole changes for a second and tries again.
 - **Nothing is stored.** Both feeds are gated on format 11, and until then a shadow copies as before.
