@@ -27,7 +27,18 @@ While there are hubs, it takes one more round, which brings each record to the p
 
 ## What it costs
 
-A record that is dated before its epoch's minute takes a second look-up, in whole pages. On a graph that does not fit in memory, that can be a read of the disk where a half page would have done.
-Each lowered date logs two entries, as a new edge does. Neither cost has been measured on a large graph.
+At first every record that was dated before its epoch's minute took a second look-up, in whole pages and on one thread. Nobody measured that, since the reference runs send no dates. But real call records are all dated so, and on 32 cores `settled` [took only 1.2 to 1.4M of them a second](investigating.md#on-32-cores), against 5M undated ones.
+In a small run's profile, the files' pages were three quarters of the step. An epoch with several dates also listed, sent and sorted its records twice: once for this step, and once to date its new edges.
+
+| Option | Verdict |
+|---|---|
+| Dates in the half pages | Not built. They would take the memory that half pages exist to save |
+| The latest date of each page, among its fences | Not built. It changes the files' format, and a busy page always has a recent date |
+| **A file has no date after its own epoch** | Built. A call that was made since then can lower only a date in the deltas, which are in memory. A file without any date is never read |
+| **The step runs in strands,** as a pass does | Built |
+| **One list serves both purposes,** unless some records have no date or an erasure is under way | Built, from format 11 on, since it spares a round. A part's own records are no longer encoded either |
+
+These were measured only together. **A call from before a shard's last rewrite still reads a whole page,** if that file has dates. So a backfill of old days into a dated graph costs nearly as much processor time as before, though on more threads. The graph of `settled` is founded without dates, so its replays do not show that case.
+Each lowered date logs two entries, as a new edge does.
 
 The file loader no longer needs its scratch file of 16 bytes a record, its table of first calls or its waits. It still collects calls by minute, 2 million at a time, because a batch has one date. The Kafka source and the Python client do so for the same reason.

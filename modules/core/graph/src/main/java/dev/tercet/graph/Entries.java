@@ -66,6 +66,15 @@ final class Entries {
         return copy;
     }
 
+    /** Those at some places. */
+    Entries select(LongList places) {
+        Entries selected = new Entries(places.size);
+        for (int i = 0; i < places.size; i++) {
+            selected.addIf(1, key((int) places.values[i]), neighbour((int) places.values[i]));
+        }
+        return selected;
+    }
+
     /** Sorts by key and then by neighbour, and drops repeats. */
     void sort() {
         new EntrySort(this).run();

@@ -52,11 +52,7 @@ final class FileLookup {
                 shard.halves().lookUp(entries, from, to, states, places);
             }
         }
-        Entries others = new Entries(places.size);
-        for (int i = 0; i < places.size; i++) {
-            others.addIf(1, entries.key((int) places.values[i]), entries.neighbour((int) places.values[i]));
-        }
-        FileLookup lookup = new FileLookup(group, others, withDates, scratch);
+        FileLookup lookup = new FileLookup(group, entries.select(places), withDates, scratch);
         lookup.copiesLeft = withDates ? 0 : Math.ceilDiv(entries.size(), LOOKUPS_PER_COPY);
         lookup.run();
         for (int i = 0; i < places.size; i++) {
@@ -65,7 +61,7 @@ final class FileLookup {
         return states;
     }
 
-    private static int endOfShard(ShardGroup group, Entries entries, int from) {
+    static int endOfShard(ShardGroup group, Entries entries, int from) {
         return entries.rowStart(from, group.sharding.firstKey(group.sharding.shardOfKey(entries.key(from)) + 1));
     }
 

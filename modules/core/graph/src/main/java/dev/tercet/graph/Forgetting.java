@@ -149,17 +149,22 @@ public final class Forgetting {
     public Pass.Outcome arrive(Arrivals arrivals) {
         Redating redating = new Redating(calendar, epoch, erasures);
         return inPasses(arrivals.passes(), pass -> {
-            if (arrivals.changesDates() && redating.isNeededFor(arrivals)) {
-                redate(redating, arrivals, pass);
-            }
+            boolean redates = arrivals.changesDates() && redating.isNeededFor(arrivals);
+            Parcel listed = redates ? redate(redating, arrivals, pass) : new Parcel();
+            Parcel earlier =
+                    redates && hasFewRounds && redating.listsAllEarlier(arrivals) ? listed : earlier(arrivals, pass);
             return team.pass(
-                    HalfEpoch.arrivalsOf(epoch), valuation(arrivals, pass), admit(_ -> arrivals.records(pass)));
+                    HalfEpoch.arrivalsOf(epoch),
+                    new Valuation(calendar, epoch, arrivals.latestDate(), earlier),
+                    admit(_ -> arrivals.records(pass)));
         });
     }
 
-    private void redate(Redating redating, Arrivals arrivals, int pass) {
+    /** Returns the records that it has looked at. */
+    private Parcel redate(Redating redating, Arrivals arrivals, int pass) {
         Parcel records = atHolders((group, sender) -> redating.list(group, arrivals, pass, sender));
         team.apply(team.compute(group -> redating.changes(group, records, arrivals.marksLowerings())));
+        return records;
     }
 
     private Pass.Outcome inPasses(int passes, IntFunction<Pass.Outcome> run) {
@@ -176,16 +181,15 @@ public final class Forgetting {
     }
 
     /** Most epochs have one date. In the others, the records with earlier ones than the latest are listed. */
-    private Valuation valuation(Arrivals arrivals, int pass) {
+    private Parcel earlier(Arrivals arrivals, int pass) {
         int latest = arrivals.latestDate();
-        Parcel earlier = arrivals.earliestDate() == latest
+        return arrivals.earliestDate() == latest
                 ? new Parcel()
                 : atHolders((_, sender) -> arrivals.forEach(pass, (smaller, larger, date) -> {
                     if (date < latest) {
                         sender.send(smaller, larger, Value.of(Ages.NONE, date));
                     }
                 }));
-        return new Valuation(calendar, epoch, latest, earlier);
     }
 
     /**
@@ -193,7 +197,7 @@ public final class Forgetting {
      * there are hubs.
      */
     private Parcel atHolders(BiConsumer<ShardGroup, Sender> records) {
-        record Listed(List<Parcel> byHolder, int own, boolean hasHubs) {}
+        record Listed(List<Parcel> byHolder, Parcel own, boolean hasHubs) {}
         Listed listed = team.compute(group -> {
             HubList hubs = new HubList(group);
             List<Parcel> byHolder = Parcel.forEachOf(group.grouping);
@@ -201,12 +205,17 @@ public final class Forgetting {
                     group,
                     (smaller, larger, value) ->
                             byHolder.get(hubs.holder(smaller, larger)).add(group.sharding.key(smaller), larger, value));
-            return new Listed(byHolder, group.index, !hubs.isEmpty());
+            // Most stay here, and are never encoded.
+            Parcel own = byHolder.get(group.index);
+            List<Parcel> sent = byHolder.stream()
+                    .map(parcel -> parcel == own ? new Parcel() : parcel)
+                    .toList();
+            return new Listed(sent, own, !hubs.isEmpty());
         });
         List<byte[]> received =
                 listed.hasHubs ? team.swap(team.compute(_ -> Parcel.encode(listed.byHolder))) : List.of();
         return team.compute(_ -> {
-            Parcel own = listed.hasHubs ? Parcel.decode(received) : listed.byHolder.get(listed.own);
+            Parcel own = Parcel.decode(received, listed.own);
             own.sort();
             return own;
         });

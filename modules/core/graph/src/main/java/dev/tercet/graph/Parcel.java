@@ -42,7 +42,11 @@ final class Parcel {
 
     /** Joins one from each sender. */
     static Parcel decode(List<byte[]> messages) {
-        Parcel all = new Parcel();
+        return decode(messages, new Parcel());
+    }
+
+    /** Adds them to the given one, and returns that. */
+    static Parcel decode(List<byte[]> messages, Parcel all) {
         for (byte[] message : messages) {
             Wire.Reader in = new Wire.Reader(message);
             all.rounds = Math.max(all.rounds, (int) in.field(Integer.BYTES));

@@ -4,6 +4,7 @@ import dev.tercet.model.Dates;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the date of an edge that is there already at that of its first call (journal/first-calls.md). A record with an
@@ -28,6 +29,7 @@ final class Redating {
         }
     }
 
+    private final Calendar calendar;
     private final Erasures erasures;
     private final HalfEpoch half;
     private final Valuation valuation;
@@ -35,6 +37,7 @@ final class Redating {
     private final int minute;
 
     Redating(Calendar calendar, long epoch, Erasures erasures) {
+        this.calendar = calendar;
         this.erasures = erasures;
         this.half = HalfEpoch.arrivalsOf(epoch);
         this.valuation = new Valuation(calendar, epoch);
@@ -47,16 +50,22 @@ final class Redating {
         return erasures.maySpare() || (arrivals.earliestDate() < minute && arrivals.latestDate() != Dates.NONE);
     }
 
+    /** The same for all groups. If so, the list can also give the new edges their dates, as a {@link Valuation} needs. */
+    boolean listsAllEarlier(Arrivals arrivals) {
+        return !erasures.maySpare() && arrivals.earliestDate() != Dates.NONE;
+    }
+
     /** Visits those of a pass's records that may change a date. The erasures must not have admitted them yet. */
     void list(ShardGroup group, Arrivals arrivals, int pass, Forgetting.Sender sender) {
         erasures.sortSpared();
+        int before = Math.max(minute, arrivals.latestDate());
         arrivals.forEach(pass, (smaller, larger, date) -> {
             if (!group.duty.holds(smaller, larger) || erasures.drops(smaller, larger)) {
                 return;
             }
             if (erasures.wouldSpare(group, smaller, larger)) {
                 sender.send(smaller, larger, Value.of(REPLACES, date));
-            } else if (date != Dates.NONE && date < minute) {
+            } else if (date != Dates.NONE && date < before) {
                 sender.send(smaller, larger, Value.of(LOWERS, date));
             }
         });
@@ -64,7 +73,10 @@ final class Redating {
 
     /** @param records sorted: the earliest that was listed for each edge whose value this group would hold */
     List<Changes> changes(ShardGroup group, Parcel records, boolean marksLowerings) {
-        long[] states = new Rows().states(group, records.entries, true);
+        long[] states = new long[records.entries.size()];
+        int strands = group.grouping.strandsFor(states.length);
+        group.inStrands(
+                strands, strand -> lookUp(group, records, placesOf(group, records.entries, strand, strands), states));
         Moved before = new Moved();
         Map<Changes.Cause, Moved> after = new EnumMap<>(Changes.Cause.class);
         for (int i = 0; i < states.length; i++) {
@@ -83,6 +95,44 @@ final class Redating {
         ChangeList log = new ChangeList(group, half).add(Changes.Cause.MOVE_OUT, before.entries, before.values.values);
         after.forEach((cause, moved) -> log.add(cause, moved.entries, moved.values.values));
         return log.toList();
+    }
+
+    private static LongList placesOf(ShardGroup group, Entries entries, int strand, int strands) {
+        LongList places = new LongList();
+        for (int from = 0, to; from < entries.size(); from = to) {
+            to = FileLookup.endOfShard(group, entries, from);
+            if (group.grouping.strandOf(group.sharding.shardOfKey(entries.key(from)), strands) == strand) {
+                IntStream.range(from, to).forEach(places::add);
+            }
+        }
+        return places;
+    }
+
+    /**
+     * Sets the states of those among some records that may change a date. Only whole pages have dates, but a file has none
+     * after its own epoch. So a call that was made since then is settled by the layers in memory.
+     */
+    private void lookUp(ShardGroup group, Parcel records, LongList places, long[] states) {
+        Rows rows = new Rows();
+        long[] edits = rows.edits(group, records.entries.select(places));
+        LongList doubtful = new LongList();
+        for (int i = 0; i < places.size; i++) {
+            int place = (int) places.values[i];
+            int inFile = latestIn(group.shardOf(records.entries.key(place)).file());
+            long value = records.value(place);
+            if (Value.age(value) == REPLACES || Value.date(value) < Math.max(inFile, Value.date(edits[i]))) {
+                doubtful.add(place);
+            }
+        }
+        long[] found = rows.states(group, records.entries.select(doubtful), true);
+        for (int i = 0; i < found.length; i++) {
+            states[(int) doubtful.values[i]] = found[i];
+        }
+    }
+
+    /** A restored file has the calls up to its backup's watermark, which may lie within the next epoch. */
+    private int latestIn(ShardFile file) {
+        return file.hasDates() ? Dates.of(calendar.stampOf(file.identity().epoch() + 1)) : Dates.NONE;
     }
 
     /** Even a call from long ago may matter: the triangles that its edge seemed to close were closed by other edges. */

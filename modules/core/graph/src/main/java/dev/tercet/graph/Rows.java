@@ -270,9 +270,17 @@ final class Rows {
      * @param withDates otherwise their dates mean nothing, and {@link HalfPages} may do
      */
     long[] states(ShardGroup group, Entries entries, boolean withDates) {
-        long[] states = FileLookup.states(group, entries, withDates, probe);
+        return edit(group, entries, FileLookup.states(group, entries, withDates, probe), !withDates);
+    }
+
+    /** What the layers above the files do to some sorted entries. It reads no page. */
+    long[] edits(ShardGroup group, Entries entries) {
+        return edit(group, entries, new long[entries.size()], false);
+    }
+
+    private long[] edit(ShardGroup group, Entries entries, long[] states, boolean isLookup) {
         for (int start = 0, end; start < entries.size(); start = end) {
-            end = takeAboveFile(group, entries, start, !withDates);
+            end = takeAboveFile(group, entries, start, isLookup);
             shard().active().prefetchRows(activeSlots, size, prefetch);
             shard().frozen().prefetchRows(frozenSlots, size, prefetch);
             for (int row = 0; row < size; row++) {

@@ -98,6 +98,10 @@ public final class ShardFile {
         return damaged;
     }
 
+    boolean hasDates() {
+        return trailer.datesHash() != 0;
+    }
+
     int dataPages() {
         return trailer.dataPages();
     }

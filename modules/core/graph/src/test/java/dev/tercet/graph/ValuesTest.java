@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -47,6 +49,19 @@ class ValuesTest {
 
     @Property(tries = 40, seed = "1")
     void everyEdgeHasTheDateOfItsFirstCallWheneverItsFileWasRewritten(@ForAll long seed) {
+        compareWithAMap(seed, ValuesTest::calls);
+    }
+
+    @Property(tries = 40, seed = "1")
+    void soItHasIfEveryCallHasADateAndSomeAreLiveInThePresentMinute(@ForAll long seed) {
+        compareWithAMap(
+                seed,
+                (random, now) -> calls(random, Dates.live(now)).stream()
+                        .filter(call -> call.date != Dates.NONE)
+                        .toList());
+    }
+
+    private static void compareWithAMap(long seed, BiFunction<Random, Integer, List<Call>> callsUpTo) {
         Random random = new Random(seed);
         Grouping grouping = new Grouping(new Sharding(seed, 4), 1 << random.nextInt(3), 6, 16, 2_000);
         boolean expires = random.nextBoolean();
@@ -58,7 +73,7 @@ class ValuesTest {
         for (int turn = 0; turn < EPOCHS; turn++) {
             long previous = epoch;
             epoch += expires ? 1 : 1 + random.nextInt(1 << random.nextInt(23));
-            List<Call> calls = calls(random, Dates.of(SETTINGS.stampOf(epoch)));
+            List<Call> calls = callsUpTo.apply(random, Dates.of(SETTINGS.stampOf(epoch)));
             List<Erasure> erasures = turn % 5 == 4 ? List.of(new Erasure(number(random), 1)) : List.of();
             int passes = 1 + random.nextInt(3);
             int logged = lazy.replica.log.size();
@@ -126,6 +141,35 @@ class ValuesTest {
         assertThat(dates(team, grouping, Dates.UNFADED).values())
                 .hasSameSizeAs(edges)
                 .containsOnly(now - 40);
+        team.replica.close();
+    }
+
+    @Example
+    void repeatedCallsSinceAFileWasWrittenReadNoMorePagesThanUndatedOnesAndTakeOneMoreRound() {
+        Grouping grouping = new Grouping(new Sharding(1, 4), 2, 6, 16, 2_000);
+        Calendar calendar = new Calendar(RetentionPolicy.first(0, 0), SETTINGS, grouping);
+        Together team = new Together(new Replica(grouping.sharding(), DUTY, 0, Samples.SMALL_CACHE), grouping, DUTY);
+        long epoch = 1_800_000_000L;
+        int now = Dates.of(SETTINGS.stampOf(epoch));
+        List<Edge> edges = IntStream.range(102, 101 + NUMBERS)
+                .mapToObj(contact -> new Edge(101, contact))
+                .toList();
+        for (int turn = 0; turn < 3; turn++) {
+            close(team, calendar, ++epoch, callsOf(edges, now), List.of(), 1);
+        }
+        team.replica.rewriteAll(epoch);
+        epoch += 600;
+        close(team, calendar, ++epoch, callsOf(edges, Dates.NONE), List.of(), 1);
+
+        long pages = team.replica.disk.pagesRead;
+        close(team, calendar, ++epoch, callsOf(edges, Dates.NONE), List.of(), 1);
+        long undatedPages = team.replica.disk.pagesRead - pages;
+        int undatedRounds = team.members.getFirst().rounds;
+        close(team, calendar, ++epoch, callsOf(edges, now + 2, now + 10), List.of(), 1);
+
+        assertThat(undatedPages).isPositive();
+        assertThat(team.replica.disk.pagesRead - pages - undatedPages).isLessThanOrEqualTo(undatedPages);
+        assertThat(team.members.getFirst().rounds).isEqualTo(undatedRounds + 1);
         team.replica.close();
     }
 
