@@ -86,6 +86,19 @@ class InvestigationTest {
     }
 
     @Test
+    void aContactThatIsNotInTheNewestGraphStillTiesOthersInThePast() {
+        Moment before = Moment.asOf(call(now, A, B, A, C, B, D, C, D));
+        Function<Answers, Answers.Near> near = answers -> answers.near(List.of(A), 20, 100, before);
+        Answers.Near expected = ask(near);
+
+        cluster.call("a-1", engine -> engine.privacy().erase(List.of(C)));
+        cluster.world.runFor(10_000);
+
+        assertThat(ask(near)).isEqualTo(expected);
+        assertThat(expected.subscribers()).contains(new Answers.Neighbour(D, 0, 2));
+    }
+
+    @Test
     void aCaseIsOpenedOnceAtAnyNodeEvenAfterItsMembersAreErased() {
         call(now - 2 * DAY_MILLIS, A, B, B, C, A, C, C, D);
         Alerts.Case given = new Alerts.Case(List.of(C, A, B, A), "They share a handset.", "key");

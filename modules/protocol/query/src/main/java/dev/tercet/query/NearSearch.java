@@ -40,6 +40,9 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
     /** More numbers seldom have few enough contacts for one lot. */
     private static final int MOST_GUESSED = 3;
 
+    /** A guess may lack this many contacts, which came after it was made. They take one more round. */
+    private static final int MOST_MISSED = 16;
+
     /**
      * @param given distinct, with their counts
      * @param guessed numbers that may be all of their contacts, ascending
@@ -89,13 +92,14 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
         return byTheGuess(given, question, read).orElseGet(() -> stepByStep(given, question, read));
     }
 
-    /** Empty unless the guess has every contact. */
+    /** Empty unless the guess has nearly every contact. */
     private Optional<List<Neighbour>> byTheGuess(long[] given, Question question, Read read) {
         long[] guessed = question.guessed.get();
         if (guessed.length == 0) {
             return Optional.empty();
         }
-        long bytes = guessed.length * (question.maxContacts + 1L) * BYTES_PER_ENTRY;
+        int mostMissed = Math.min(MOST_MISSED, guessed.length);
+        long bytes = (guessed.length + mostMissed) * (question.maxContacts + 1L) * BYTES_PER_ENTRY;
         return budget.heap().holding(HeapRoom.Level.ANSWER, bytes, read, () -> {
             List<long[][]> steps = new FanOut(platform)
                     .each(
@@ -107,14 +111,19 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
                                             read),
                                     () -> contacts.rows(guessed, question.epoch, question.maxContacts + 1, read)),
                             Supplier::get);
-            int[] places = Arrays.stream(between(given, steps.getFirst(), read))
-                    .mapToInt(contact -> Arrays.binarySearch(guessed, contact))
+            long[] between = between(given, steps.getFirst(), read);
+            long[] missed = Arrays.stream(between)
+                    .filter(contact -> Arrays.binarySearch(guessed, contact) < 0)
                     .toArray();
-            if (Arrays.stream(places).anyMatch(place -> place < 0)) {
+            if (missed.length > mostMissed) {
                 return Optional.empty();
             }
-            List<long[]> shared = Arrays.stream(places)
-                    .mapToObj(place -> steps.getLast()[place])
+            List<long[]> shared = Stream.concat(
+                            Arrays.stream(between)
+                                    .mapToInt(contact -> Arrays.binarySearch(guessed, contact))
+                                    .filter(place -> place >= 0)
+                                    .mapToObj(place -> steps.getLast()[place]),
+                            Stream.of(contacts.rows(missed, question.epoch, question.maxContacts + 1, read)))
                     .filter(row -> row.length <= question.maxContacts)
                     .toList();
             return Optional.of(best(
