@@ -56,5 +56,6 @@ class Investigators:
         if self.capacities:
             rates = [capacity["records_per_s"] / 1e6 for capacity in self.capacities]
             row["estimated peak M/s: least, last, most"] = f"{min(rates):.2f}, {rates[-1]:.2f}, {max(rates):.2f}"
+            row["as a lower bound"] = f"{sum(capacity['at_least'] for capacity in self.capacities)}/{len(rates)}"
             row["limited by"] = statistics.mode(capacity["limited_by"] for capacity in self.capacities)
         return row

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * How much more the cluster can take, by what one node has seen of it.
  *
  * @param recordsPerS acknowledged in the last half minute, at all sites
- * @param capacity null while no records come, T stands still, or batches are refused for another reason than their rate
+ * @param capacity null while few records come, T stands still, or batches are refused for another reason than their rate
  * @param disk the first to fill at its recent pace; null if none is filling, or the node has not watched for long enough
  * @param memory the same for what a node must keep in memory
  */
@@ -30,7 +30,7 @@ public record Headroom(
 
     /**
      * @param recordsPerS of the present kind, that the cluster could take
-     * @param isAtLeast whether the load is so light that the cluster may take far more
+     * @param isAtLeast whether it is only a lower bound, so that the cluster may take far more
      * @param at the node, or the two sites of the link
      */
     public record Capacity(

@@ -34,8 +34,14 @@ final class HeadroomMeter {
     /** A smaller rise of the processors' use may be noise. */
     private static final double LEAST_RISE = 0.04;
 
-    /** While the leaders could take more than this, fixed costs may be most of what is in use. */
+    /** While the leaders could take more than this, fixed costs may be most of what is in use, so there is no estimate. */
     private static final int MOST_GROWTH_OF_AN_ESTIMATE = 5;
+
+    /**
+     * Racing twins and small epochs use spare processors, and give them back as the rate rises. So with more room than this,
+     * their estimate may be over a third too low.
+     */
+    private static final double MOST_GROWTH_OF_PROCESSORS = 1.3;
 
     private record Look(long millis, Map<String, Report> reports) {}
 
@@ -84,19 +90,21 @@ final class HeadroomMeter {
             return withoutCapacity();
         }
         Optional<Limit> counting = counting();
-        boolean isLight = counting.filter(limit -> limit.growth > MOST_GROWTH_OF_AN_ESTIMATE)
-                .isPresent();
+        boolean isLight = !isOverloaded
+                && counting.filter(limit -> limit.growth <= MOST_GROWTH_OF_AN_ESTIMATE)
+                        .isEmpty();
         Capacity capacity = Stream.of(processors(rate).stream(), counting.stream(), links(topology))
                 .flatMap(Function.identity())
                 .filter(limit -> Double.isFinite(limit.growth))
                 .min(Comparator.comparingDouble(Limit::growth))
+                .filter(limit -> !isLight || limit.resource == Resource.LINK)
                 .map(limit -> {
                     double growth = isOverloaded ? 1 : Math.max(1, limit.growth);
                     int percent = (int) Math.round(100 / growth);
                     return new Capacity(
                             Math.round(rate * growth),
                             percent,
-                            isLight && growth > 1 && limit.resource != Resource.LINK,
+                            limit.resource == Resource.PROCESSORS && growth > MOST_GROWTH_OF_PROCESSORS,
                             limit.resource,
                             limit.at);
                 })

@@ -40,7 +40,7 @@ class HeadroomMeterTest {
         assertThat(meter.estimate(TOPOLOGY, false).capacity()).isNull();
 
         run(60, 100_000, 40, 25, 0);
-        assertThat(capacity(false)).isEqualTo(new Capacity(350_000, 29, false, Resource.PROCESSORS, "a-1"));
+        assertThat(capacity(false)).isEqualTo(new Capacity(350_000, 29, true, Resource.PROCESSORS, "a-1"));
     }
 
     @Test
@@ -56,10 +56,19 @@ class HeadroomMeterTest {
     }
 
     @Test
-    void aLightLoadGivesOnlyALowerBoundAndAnOverloadLeavesNothing() {
+    void aLightLoadGivesNoEstimateAndAnOverloadLeavesNothing() {
         run(60, 100_000, 30, 10, 0);
-        assertThat(capacity(false).isAtLeast()).isTrue();
+        assertThat(meter.estimate(TOPOLOGY, false).capacity()).isNull();
         assertThat(capacity(true)).isEqualTo(new Capacity(100_000, 100, false, Resource.PROCESSORS, "a-1"));
+    }
+
+    @Test
+    void theProcessorsGiveOnlyALowerBoundUntilTheyAreNearlyFull() {
+        run(60, 100_000, 60, 30, 0);
+        assertThat(capacity(false)).isEqualTo(new Capacity(150_000, 67, true, Resource.PROCESSORS, "a-1"));
+
+        run(60, 120_000, 75, 30, 0);
+        assertThat(capacity(false)).isEqualTo(new Capacity(144_000, 83, false, Resource.PROCESSORS, "a-1"));
     }
 
     @Test

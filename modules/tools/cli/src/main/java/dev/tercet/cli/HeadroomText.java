@@ -36,15 +36,16 @@ final class HeadroomText {
         if (capacity == null) {
             return !status.shortages().isEmpty()
                     ? "none, for the reason above"
-                    : "not known until records are being counted";
+                    : "not known until more records are being counted";
         } else if (capacity.usedPercent() >= 100) {
             return "none at " + rate + " records/s, limited by " + limit(capacity);
         }
-        return "%s of %s %s records/s are in use (%d%%), limited by %s"
+        return "%s of %s %s records/s are in use (%s%d%%), limited by %s"
                 .formatted(
                         rate,
                         capacity.isAtLeast() ? "at least" : "about",
                         roughly(capacity.recordsPerS()),
+                        capacity.isAtLeast() ? "at most " : "",
                         capacity.usedPercent(),
                         limit(capacity));
     }
