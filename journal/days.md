@@ -43,7 +43,9 @@ Candidates who have no contact at T are passed over. If a quarter of a million a
 | Another pass over 30 days, as after a fold or for a new prefix | 1,518 ms; with subtotals, in a second run, 156 ms |
 | Each later one; with a prefix | 9 to 26 ms; 36 to 46 ms |
 
-The rest is reasoned. At the real size and 2M records/s a fold should take about a second of each replica, which is one core in all, or 2.5% of the 42 that were busy. **No cluster was timed with folds**, since the first comes after 19 minutes.
+On 32 cores, `bin/cost investigating` with a history of 60 s folded every 15 s, which is fifteen times as often as by default. Folding was **1.9%** of the nodes' samples (1,017 of 52,280), and ranking for 40 analysts 0.5%. That is one profile of 30 s, with 2 million subscribers, on a crowded host and an overloaded cluster. Its files held only minutes of one day, but the benchmark's fold into a full file cost only a quarter more.
+
+The rest is reasoned. At the real size and 2M records/s a fold should take about a second of each replica, which is one core in all, or 2.5% of the 42 that were busy. No cluster of that size was timed with folds, since the first comes after 19 minutes.
 The files would take about 290 GB in all, and the log is kept up to a quarter longer.
 
 `DaysTest` holds rankings and exports to a naive tally over months of erasures, leavers and power losses. `DaySurgesTest` wipes and damages replicas, `RestoreTest` restores into other parts, and the simulation recounts surges over days under all its faults. Its runs cross no midnight.

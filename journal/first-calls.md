@@ -27,7 +27,7 @@ While there are hubs, it takes one more round, which brings each record to the p
 
 ## What it costs
 
-At first every record that was dated before its epoch's minute took a second look-up, in whole pages and on one thread. Nobody measured that, since the reference runs send no dates. But real call records are all dated so, and on 32 cores `settled` [took only 1.2 to 1.4M of them a second](investigating.md#on-32-cores), against 5M undated ones.
+At first every record that was dated before its epoch's minute took a second look-up, in whole pages and on one thread. Nobody measured that, since the reference runs send no dates. But real call records are mostly dated so, and on 32 cores `settled` [took only 1.2 to 1.4M a second](investigating.md#on-32-cores) in a replay of two weeks, against 5M undated ones.
 In a small run's profile, the files' pages were three quarters of the step. An epoch with several dates also listed, sent and sorted its records twice: once for this step, and once to date its new edges.
 
 | Option | Verdict |
@@ -38,7 +38,10 @@ In a small run's profile, the files' pages were three quarters of the step. An e
 | **The step runs in strands,** as a pass does | Built |
 | **One list serves both purposes,** unless some records have no date or an erasure is under way | Built, from format 11 on, since it spares a round. A part's own records are no longer encoded either |
 
-These were measured only together. **A call from before a shard's last rewrite still reads a whole page,** if that file has dates. So a backfill of old days into a dated graph costs nearly as much processor time as before, though on more threads. The graph of `settled` is founded without dates, so its replays do not show that case.
+`ValuesTest` shows that calls since a file's epoch now read no more pages than undated ones, and take one more round where they took two. **No cluster has been timed with such calls.**
+
+**A call from before a shard's last rewrite still reads a whole page,** if that file has dates. So the replay gained nothing that we could see: the step was 14% of its profile afterwards, and its stage at most 16% before.
+We had expected a gain there, in the wrong belief that `settled` is founded without dates. It has dates from 1 to 90 days back, in files of the present epoch. Files that kept a bound for each row, or a coarse date in the half pages, would be the next things to try for backfills.
 Each lowered date logs two entries, as a new edge does.
 
 The file loader no longer needs its scratch file of 16 bytes a record, its table of first calls or its waits. It still collects calls by minute, 2 million at a time, because a batch has one date. The Kafka source and the Python client do so for the same reason.

@@ -44,7 +44,7 @@ Five sites of one node shared four cores of a busy machine, behind the reference
 Near one number missed the goal of a second in the worst try even here.
 
 We had meant to forward the question to the number's home site. But a number's contacts lie in most duties, so its rounds are long from any site, and forwarding adds one (reasoned).
-Instead the contacts are now *guessed*: they are read at the last known T, while the new T is being confirmed. The next round reads them again at T, beside the rows of the guessed ones. If a contact has come meanwhile, the search starts over in the old way. What that gains by itself was not measured.
+Instead the contacts are now *guessed*: they are read at the last known T, while the new T is being confirmed. The next round reads them again at T, beside the rows of the guessed ones. If a few contacts have come meanwhile, their rows take one more round. What that gains by itself was not measured.
 
 `bin/suite investigating` lets 40 analysts ask, with a pause of 2 s each. Its analysts were run once on three sites of one node and four cores, on `settled` with 100,000 subscribers under 100,000 records/s. Singapore was not among the sites.
 
@@ -69,7 +69,34 @@ A first attempt gave no figures, because we allowed it too little time: founding
 No question failed. **But the cluster took only 1.22M records/s,** with 21 busy cores, and T was up to 8.4 s old. So these are times under an overload, and the goal that T does not notice is not shown.
 On the same machine, undated records without analysts or rings reached 5.26M/s. Once the analysts and the planting had stopped, the dated backlog went in at 3.1M/s in the last report.
 
-The cause is not known. The suspects are the analysts' reads, the scans for a thousand rings, and epochs that mix many dates, since two weeks pass in 100 s. `bin/suite investigating` has the analysts alone, and `bin/suite slow-rings` the other two, so those runs would tell.
+**The cause is the replay's old dates, and not the analysts.** We ran the two apart at `1a3a78be`, once each, under `bin/cost`.
+
+| | `investigating --seconds 80` | `slow-rings --seconds 90 --seed 22` |
+|---|--:|--:|
+| Records | Undated, with 40 analysts | Dated over 14 days, with 900 rings |
+| Taken of 2M/s | 2.00M/s | **1.37M/s** |
+| Busy cores; stolen by the host | 15.9; 0.0 | 21.5; 1.1 |
+| From a record to an answer, p99 | 1.20 s | 44 s |
+| Oldest T | 1.3 s | 9.1 s |
+| µs a record in the stage that held the dating of records | 0.11 | 2.87 |
+| µs a record for scans and reads of the graph | 0.51 | 1.82 |
+| µs a record for the change log, which the scans read too | 0.09 | 1.25 |
+
+A replay is a backfill. Each record [looks its edge's date up in a whole page](first-calls.md#what-it-costs), which the leader did on one thread. By the way the graph is dated, up to a ninth of the early records also lower a date, which is logged and then searched by the scans.
+The backlog of that run went in at 5.0M/s once its dates had reached the present, although the scans went on. The first run's 1,651 refusals all came before its 65th second.
+
+| Seconds, of 662 questions in the first run | Median | p99 | Goal |
+|---|--:|--:|--:|
+| Days | 0.35 | 0.58 | 1 |
+| Near one number | 0.50 | **1.11** | 1 |
+| A week's surges, with no day folded yet | 0.33 | 0.52 | 2 |
+
+At that rate about one number in thirty gains a contact between the guess and T (reasoned), and its search began again, in five rounds. Now only the rows that the guess lacks are read, in a fourth round. A number with 500 contacts or more is not guessed, and still takes five.
+
+**The runs after these changes show nothing,** because the host kept the machine's processors waiting for about 1,500 and 1,300 s in all. `slow-rings --investigate --seconds 100 --seed 23` took under 1M/s, its days and neighbours had a p99 of 7.1 and 4.1 s, 3 of 571 questions failed, and it was stopped before its rings were scored.
+`investigating`, with a history of 60 s, did not keep up with 2M undated records/s either. So the goal for neighbours is still not shown.
+
+On four cores, replays on `settled` with 100,000 and 200,000 subscribers fell to a few thousand records a second. Dating was under 2% of those profiles, and refused batches the largest part. The machine was very busy, and we did not find the cause.
 
 ## What went wrong
 

@@ -36,6 +36,7 @@ All rings are planted by a generator, and so are the labels.
 | The same with seed 7, 200,000 subscribers and 22 million edges | 25 of 48 | 25 of 26 |
 | The same with 100,000 subscribers and new rings, offered 30,000 records/s, and scored 180 s after the load | 57 of 60 | 57 of 63 |
 | `bin/suite slow-rings --investigate --seconds 100 --seed 21` on 32 cores, with a graph of that seed, 2 million subscribers, and scored after 60 s | **669 of 1,000** | 669 of 719 |
+| `bin/suite slow-rings --seconds 90 --seed 22` there, without analysts, and scored after 90 s | **751 of 900** | 751 of 787 |
 
 The first two rows are from the seed that the rule was developed on, and from before a clue had to span days.
 
@@ -45,9 +46,11 @@ In the first, 11, 10 and 10 of 16 rings were found for 3, 7 and 14 days. Of the 
 
 The third run missed two rings of 8 fresh numbers in five regions, and one of 20.
 
-**The last run misses the goal of nine in ten.** It found 241 of 246 rings of 20, 202 of 229 of 12, and only 226 of 525 of 8. Their speed made no difference, nor whether their numbers were fresh.
+**Both runs on 32 cores miss the goal of nine in ten.** The first found 241 of 246 rings of 20, 202 of 229 of 12, and only 226 of 525 of 8. Their speed made no difference, nor whether their numbers were fresh.
 It was not a clean run: the cluster [took only 1.2M records/s of 2M](investigating.md#on-32-cores), and we had time to wait for only 60 s. The finds rose from 489 to 669 in the last 30 of those.
-So the scans had a backlog, with ten rings and 120 innocent groups planted each second, and the smallest rings have the weakest clues. Whether those clues were still waiting or had been dropped is not known. The next step is the same run without analysts, and with the whole wait.
+So the scans had a backlog, with ten rings and 120 innocent groups planted each second, and the smallest rings have the weakest clues. 
+The second run was overloaded too. It had found 498, 651 and 751 rings after 30, 60 and 90 s, and by then 450 of the 458 with 12 or 20 members, but 301 of 442 with 8. So the scans find three to five rings a second, the largest first, and many of the rest were late and not missed.
+How many would have been found in the end is still not known, since a third run with the whole wait of 180 s [was lost to a crowded host](investigating.md#on-32-cores).
 
 A slow scan holds up the quick ones while it runs. By the gap of 100 s, that was about 16 s on the saturated cores.
 
