@@ -125,6 +125,16 @@ Three nodes on four busy cores, with a fifth of the usual threshold for a rewrit
 
 **A bookie read its files in pieces of 512 bytes,** which took 19 thousandths of `warm` on three small nodes. It now reads 4 kB. We did not go further, since a scrub must not be served from an old buffer. This was not timed.
 
+**We could not show a gain from these three changes on 32 cores.** Their only runs had a crowded host, and the run of their parent commit was cut off after 150 s without figures. Every checked answer was right.
+
+| With the changes, one run each | M records/s | Cores that the host took | What its last third waited for |
+|---|--:|--:|---|
+| `uneven` | 2.14 | 8.3 | Oslo's team, which was never idle, and waited for credits a fifth of the time. It took 1.2 to 2.1M/s through the first rewrites, with 1 or 2 cores waiting for the disk |
+| `warm` | 8.02 | 4.0 | We do not know. Leaders were idle for at least 30% of the time, and ten cores were too |
+| `hubs` | 2.08 | 2.7 | The disk, which was mostly over 90% busy, with 8 cores waiting for it |
+
+All ten nodes share one virtual disk, to which they write 250 to 400 MB/s, and from which they read up to 350 MB/s, mostly for scrubs by our reasoning. So these runs measure that disk too. They should be repeated with `TMPDIR=/dev/shm` for both builds.
+
 | Not built | Why |
 |---|---|
 | The client sends large slices of a batch, in place of copies of 16 kB | Against a stub, a batch of 800 kB then cost its sender 1.1 to 1.4 ms, and not 2.0. That is under half a core at the peak, and an abandoned request would still read an array that its caller may use again |
