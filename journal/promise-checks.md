@@ -161,6 +161,38 @@ Few of the handovers ran to their end, since most were disturbed on purpose: thr
 Every test of a known bug now asserts a bound, or that the bug ends with its cause. `ErrorChecks` excuses a conflict after an upgrade only until the node has been in a whole cluster for 5 s.
 A second reading of the other changed tests found these looser, and they were left so. `RowSetTest` bounds the mean of 200 rows for 100 multipliers, where it bounded one row for 1,000. `ReplicatedLogTest` lets a successor hear of a lost disk before it takes over. `ReliefTest` no longer shows that trials resume. No test says that a lane stays put after a move, since that rule has gone. `DeploymentTest` allows the planned peak 20% around its measure, where it allowed 10%. `LostLaneRecordsTest` stops counting earlier, so no test keeps the listed refusal of `accept-loss` after a restart of all nodes.
 
+### The checks of power losses and alerts' dates
+
+Each run had four cores, no optimizing compiler and the default limits. **No batch was lost, every count was exact, and T never went back.** With no site out, T was at most 13.5 s old. The rates are those asked of five sites, so three sites sent three fifths of them.
+For a loss of power, each node had a file system of its own, which was shut down without a flush. Power was lost at a lane's leader, at both ends of a lane, twice everywhere, at a node that was refilling an empty disk, and at a site.
+
+| Commit | Sites × nodes | Records/s | Faults | Seed | Answers recounted | Cores busy | Broken |
+|---|---|--:|---|--:|--:|--:|---|
+| `3a428f87` | 3 × 2 | 1,500 | Retention of 40 s; slow, paused and killed twins; empty and old disks | 9501 | 15,698 | 96% | **111 and 270**: one alert showed no date for 11 of its 45 edges |
+| `3a428f87` | 3 × 2 | 1,500 | Losses of power | 9502 | 9,705 | 95% | None |
+| `8e6e1f86` | 5 × 1 | 1,000 | Slow nodes, deaths, partial and one-way partitions, a cut and a split. The checker's second bulk producer crashed at each site, which halved the load | 9503 | 17,620 | 65% | None |
+| `f8f54324` | 3 × 2 | 1,500 | Those of seed 9501 again, after [the fix](bugs/alert-dated-an-edge-after-it-had-left.md) | 9501 | 15,417 | 85% | None |
+| `2d1d755d` | 3 × 2 | 1,500 | None, since the schedule needed five sites | 9504 | 1,311 | 80% | None |
+| `2d1d755d` | 3 × 2 | 1,500 | Handovers of lanes; slow nodes | 9505 | 12,022 | 70% | **42**, by 4 of 6,242 batches |
+| `607ace73` | 3 × 2 | 1,500 | Waking replicas; losses of power, of which the last two fell to a mistake in the checker | 9506 | 8,162 | 85% | None |
+| `e954fee9` | 3 × 2 | 1,500 | Retention of 40 s; losses of power; twins | 9508 | 14,738 | 90% | None |
+| `89176b4e` | 3 × 2 | 4,000 | Little memory and a short history; one restart | 9509 | 6,948 | 80% | None |
+
+The four late batches were sent just after their node had been held to a tenth of the time. Three had no reply in 7 s, and one got a 200 after 6.7 s. That is not fixed.
+
+The second run of seed 9501 says little about the fix, since its alerts came within 22 s, where those of the first took up to 141 s. Those of seed 9508 took up to 84 s, and had the right dates.
+Alerts often took over 15 s beside faults on these cores, which promise 58 allows. Five sites with twins were not tried, nor were overloads, wrong clocks, retirements and restores.
+
+| Trial, with three nodes where it needs a cluster | Result |
+|---|---|
+| Ten groups whose calls came in odd orders, at `3a428f87` | Each raised the alerts that it should, with the right dates |
+| Twelve rings that formed around a cut of 75 s under a retention of 20 s, some of which came back with other dates, at `f8f54324` | Each raised one alert, with the right dates. It was not run without the fix |
+| Twenty rings while live calls quadrupled the graph, at `3a428f87` | All 16 of eight or more numbers raised an alert, and none of the four of six. Four other alerts were false |
+| 400,003 shuffled dated calls through `ingest`, with a node killed, at `e954fee9` | All 300,136 dates were right |
+| 36 spellings of a number and 34 of a time; eight phrases typed outside the console's box; `revoke-older`; all nodes emptied | Nothing false was saved, no alert changed, no older token worked, and no cluster was founded |
+| 92 files for `count` | 13 of the first 75 were miscounted in silence, and 9 of 17 more after the first fix. What is left at `e954fee9` is pandas' header below a comment among small ids or in a shuffled list from 0, a later header with other words among names, and an entry of 0 in a matrix, which counts as an edge |
+| The commands of the README's example, `questions.md`, `clients.md` and `history-to-live.md`, without Java, Kafka and the demo | All worked. An idle cluster called itself 49% full, which `bbdfe359` addresses |
+
 ### Tests that had become weaker
 
 | Test | Finding |
