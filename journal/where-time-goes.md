@@ -240,6 +240,7 @@ Lanes changed their leader three times without a fault, by handovers, and logs m
 
 **Once clients leave a machine that has restarted, logs shun a bookie that stalls, and shadows wake less readily, is the p99 within 1.6 s for 15 minutes at 2M/s, and within 2 s at 6M/s through the two faults? If acknowledgements still pause, at which stage?**
 The pauses were seen only on the rented machines, so it takes the same 120.
+In the first run no edge departed, by our mistake, so **does it hold with the sweep at work?**
 
 ## What stands in the way now
 
