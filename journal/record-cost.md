@@ -102,7 +102,7 @@ That would fit a `cluster up` which waited its five minutes in vain. Sixteen fur
 | The whole heaps of `737296d9` | By the sizing rule they take about a quarter of the machine's memory. This was only read. |
 | A warm-up that hangs | The node waited for it without a limit. It now starts a minute after the warm-up should have ended, with a warning. No such hang was seen. |
 
-So that the next failure can be read, `cluster up` now quotes the end of the log of the node that it waited for in vain, and `bin/suite` prints the end of every log after a failed run.
+So that the next failure can be read, `cluster up` now quotes the end of the log of the node that it waited for in vain, and `bin/suite` prints the end of every log after a failed run. [A deadlock at the start](bugs/start-up-deadlock-of-carriers.md), which was caught later, is the likely cause.
 
 ## The other workloads
 

@@ -240,7 +240,32 @@ Lanes changed their leader three times without a fault, by handovers, and logs m
 
 **Once clients leave a machine that has restarted, logs shun a bookie that stalls, and shadows wake less readily, is the p99 within 1.6 s for 15 minutes at 2M/s, and within 2 s at 6M/s through the two faults? If acknowledgements still pause, at which stage?**
 The pauses were seen only on the rented machines, so it takes the same 120.
-In the first run no edge departed, by our mistake, so **does it hold with the sweep at work?**
+
+This is `89176b4e` with default settings, in two runs. **The hosts were crowded:** in the first they took 0.45 cores on average, and over one from 7 to 10 machines. That is as much as when `07a20936` could not hold 2M/s.
+
+### A first run, in which no edge departed
+
+We started the nodes of seed 12 about 100 s after the moment of their preload. While they worked off those departures on cold caches, the cluster slowed the pace of expiry twice, which took the slack from 21 to 71 hours.
+That is the published rule, and the recount followed it. But no edge was then due for the whole run, which we noticed only afterwards. **So this run is easier than the customer's graph.** It also shows that the pace is judged too readily just after a start.
+
+| Offered | Seconds | Taken, M/s | Refusals | Record to answer: median, p99, s | Oldest T, s | Copies between sites |
+|---|--:|--:|--:|--:|--:|--:|
+| Up to 2M/s, from cold caches | 90 | 1.81 | 272 | 1.21, 10.4 | 4.0 | 2.38 |
+| 2M/s | 900 | All | 0 | 0.96, 1.40 | 3.9 | 2.15 |
+| Up to 6M/s, at once | 60 | 5.46 | 0 | 1.22, 3.13 | 3.0 | 2.63 |
+| 6M/s, with the two faults | 900 | All | **44,592** | 1.25, **16.9** | 6.7 | 2.11 |
+| Its first 420 s, with the loss of power | | All | 0 | 1.15, 2.63 | | |
+| Its last 320 s | | All | 0 | 1.21, 2.40 | | |
+| Up to 16M/s | 60 | 13.2 | 639 | 2.05, 6.23 | 4.7 | 2.51 |
+
+`tercet verify` found all 540,525 counts right, of the whole graph and the watched subscribers, while 428 million edges arrived.
+
+**The loss of power** cost the slowest record 6.0 s, and the slowest acknowledgement 3.8 s, where it had been 15.
+
+**The lost disk caused refusals for 100 s.** The machine that we had picked was the twin of one that had been judged slow seven seconds earlier, and whose host took 1.1 to 1.8 cores. That one then had to lead the part alone.
+It also woke the pair's shadow, and 40 s later began to send its files to the empty machine at 60 to 110 MB/s. Its reads rose from 9,000 to 35,000 a second, and it computed for 90% of the time while its team waited. The cluster took about 5.8M/s, so the producers' backlog grew to over 20 s.
+
+**The pauses of acknowledgements are admission.** Of 64 slow batches that lanes logged before the lost disk, 49 had mostly waited for counting to catch up, and 12 for a copy.
 
 ## What stands in the way now
 
