@@ -3,6 +3,61 @@
 This page keeps the runs from `95b56b5` on, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
 "Now" and "target" are those of each run's time. The workload `aged` and the class `Preload` have since given way to [`settled`](settled.md), so those commands need a checkout of `7af7dd32`.
 
+## Version 0.3.0
+
+`89176b4e` and the last release, `3cb1708c`, took turns on 32 AMD EPYC cores, with the release first. Both ran under the suite of `89176b4e`:
+
+```sh
+TMPDIR=/dev/shm bin/suite RUN --depth sample --checkout BUILD --seed S --load-options="--seed S"
+```
+
+The seeds were 101 to 103 for `young`, `paced` and `uneven`, 201 to 203 for `warm` and `hubs`, and 301 to 303 for `kronecker`. Each of those three groups had a fresh virtual machine.
+`settled` had one turn, with `--rate 2M --seconds 100`, the default seed and each build's own driver. In both builds its pace did not change, 10.0M edges arrived and 10.2M departed.
+The data lay in memory, because ten nodes on one virtual disk [measure that disk](record-cost.md#the-other-workloads). The runs of the next two sections were on a disk, except those of slow machines.
+
+A cell lists its runs in order. These are all 38 runs. None failed, and every sampled count was right. At a peak more is offered than is let in, so the p99 includes the wait of refused batches.
+
+| Run | Build | M records/s | µs a record | Busy cores | Cores that the host took | p99, s | Oldest T, s | Refusals | Copies between sites |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `young` | `3cb1708c` | 3.29, 4.06, 3.68 | 7.2, 6.0, 7.0 | 21.8, 21.9, 23.1 | 0.4, 0.0, 0.1 | 19.38, 18.39, 30.49 | 7.2, 6.2, 8.5 | 13801, 14973, 17163 | 2.04, 2.20, 2.31 |
+| `young` | `89176b4e` | 4.76, 5.80, 5.28 | 4.9, 4.4, 4.7 | 20.8, 21.6, 21.6 | 0.4, 0.0, 0.2 | 26.73, 21.57, 22.81 | 9.2, 6.8, 7.8 | 6893, 7025, 10911 | 2.44, 2.04, 1.90 |
+| `paced` | `3cb1708c` | 2.00, 2.00, 2.00 | 6.8, 6.4, 6.8 | 13.5, 12.7, 13.4 | 0.0, 0.0, 0.0 | 1.10, 1.07, 1.09 | 1.2, 1.1, 1.2 | 0, 0, 0 | 1.46, 1.47, 1.58 |
+| `paced` | `89176b4e` | 2.00, 2.00, 2.00 | 5.1, 5.1, 5.2 | 10.1, 10.1, 10.3 | 0.0, 0.0, 0.0 | 1.06, 1.09, 1.12 | 1.2, 1.1, 1.2 | 0, 0, 0 | 2.07, 2.07, 2.11 |
+| `uneven` | `3cb1708c` | 2.82, 3.14, 3.00 | 7.1, 6.6, 6.9 | 18.5, 18.6, 18.9 | 0.1, 0.0, 0.1 | 14.91, 11.16, 15.59 | 6.6, 5.0, 5.8 | 11782, 7395, 9500 | 2.35, 2.09, 2.32 |
+| `uneven` | `89176b4e` | 4.15, 3.75, 4.03 | 4.6, 5.3, 4.7 | 16.7, 17.6, 17.1 | 0.0, 0.1, 0.0 | 12.36, 13.69, 11.09 | 4.6, 4.8, 4.9 | 3396, 6538, 3897 | 1.86, 1.87, 1.87 |
+| `warm` | `3cb1708c` | 10.17, 10.41, 12.11 | 1.7, 1.8, 1.5 | 15.2, 15.4, 15.7 | 0.0, 1.7, 0.0 | 10.91, 13.46, 8.83 | 5.7, 7.5, 4.2 | 90, 4147, 1950 | 1.72, 1.74, 1.75 |
+| `warm` | `89176b4e` | 12.80, 12.28, 13.05 | 1.5, 1.5, 1.4 | 13.6, 15.8, 15.7 | 0.1, 0.0, 0.0 | 9.39, 10.64, 9.31 | 5.5, 6.5, 5.5 | 1917, 2814, 989 | 1.61, 1.65, 1.63 |
+| `hubs` | `3cb1708c` | 2.21, 2.00, 2.23 | 11.8, 11.8, 11.5 | 23.9, 22.0, 24.0 | 0.1, 0.8, 0.0 | 32.42, 17.05, 21.35 | 6.3, 5.9, 6.5 | 23486, 14746, 17693 | 2.69, 2.76, 2.73 |
+| `hubs` | `89176b4e` | 3.30, 3.53, 3.28 | 7.9, 7.3, 7.8 | 23.4, 22.7, 22.7 | 0.1, 0.0, 0.0 | 22.59, 24.95, 25.96 | 6.6, 6.3, 5.9 | 18632, 16365, 20139 | 2.41, 2.58, 3.32 |
+| `settled` | `3cb1708c` | 2.00 | 10.3 | 20.5 | 0.1 | 1.28 | 1.4 | 14 | 3.48 |
+| `settled` | `89176b4e` | 2.00 | 9.4 | 18.8 | 0.0 | 1.41 | 1.5 | 0 | 2.41 |
+| `kronecker` | `3cb1708c` | 0.45, 0.56, 0.59 | 50.2, 45.6, 43.2 | 21.2, 23.7, 23.8 | 2.7, 0.6, 0.1 | 51.28, 48.03, 41.07 | 7.5, 10.6, 9.3 | 15705, 14223, 13774 | 5.35, 4.98, 5.14 |
+| `kronecker` | `89176b4e` | 1.17, 1.35, 1.28 | 21.3, 18.8, 19.3 | 22.2, 22.3, 21.7 | 0.5, 0.1, 0.1 | 26.00, 20.62, 20.87 | 5.8, 6.2, 4.9 | 7211, 4907, 5074 | 4.70, 6.59, 6.58 |
+
+The host took more from the release, which flatters the ratios of `warm`, `hubs` and `kronecker`. In their quiet third turns, those are 1.08, 1.47 and 2.17.
+The peak of `settled`, `stragglers`, `investigating`, `bin/benchmark` and `80fd9a5` were not run in these turns.
+
+## Later builds of format 11
+
+**Against the last release.** The newer build's third turn of `young` and `paced` failed for [an unknown reason](record-cost.md#the-whole-against-the-release), and the host took over a core during the release's first.
+
+| Run | Figure | `3cb1708c` | `a15bb063` | Ratio | Goal |
+|---|---|--:|--:|--:|---|
+| `young` | M records/s | 2.90, 3.16, 3.62 | 4.60, 4.55 | 1.45 | 1.7, missed |
+| `kronecker`, at `5a194639` | M records/s | 0.50, 0.57, 0.59 | 0.97, 1.41, 1.33 | 2.33 | 2, met |
+| | Copies between sites, **which rose**; broadcasting is 4 | 4.6, 5.0, 4.2 | 6.9, 6.8, 5.9 | 1.50 | |
+| `paced`, at 2M/s | Busy cores | 13.4, 14.0, 13.5 | 10.2, 10.5 | 0.77 | 0.55, missed |
+| | p99 from record to answer, in seconds | 1.21, 1.11, 1.16 | 1.08, 1.10 | 0.94 | 1, met |
+| | Copies between sites, **which rose** | 1.46, 1.56, 1.54 | 2.07, 2.07 | 1.34 | 3 copies, met |
+
+**A sudden load.** `bin/benchmark --rate 2M --seconds 60` has no warm-up. Its p99 is 1.45, 1.33 and 1.24 s at `0466eb77`, against 4.30, 4.24 and 3.81 s at `3cb1708c`, the last release.
+
+**Slow machines.** At `bb78937b`, `stragglers` has a p99 of 2.8 s and `crowded` of 3.1 s, with no refusal. Each is [one shortened run](steady-twins.md#on-the-yardsticks) at 2.25M/s, and misses the goal of 2 s, mostly in the first 8 s of the trouble. On `stragglers`, `3cb1708c` has [17 to 27 s](stragglers.md#is-it-valid), with refusals.
+
+**A death at 2.2M/s.** The p99 through it was 2.8, 2.9 and 3.9 s for [three different nodes](failover.md), with no refusal, at `5d3ee25c`. The goal is 3 s.
+
+**Against a Flink job,** the counting core of `8da7c736` has [1.35 to 1.58 times the rate](flink-peer.md#at-8da7c736) on `carrier`, 0.89 to 0.95 on `warm`, and 0.97 to 1.35 on `kronecker`. The goal is 1.2.
+
 ## An early build of format 11
 
 **Against the last release.** The newer build had only two turns, and the host took 1.1 cores during the release's first `young`. Every goal here is missed, except those for the p99 and the copies of `paced`.
