@@ -13,7 +13,7 @@ TMPDIR=/dev/shm bin/suite RUN --depth sample --checkout BUILD --seed S --load-op
 
 The seeds were 101 to 103 for `young`, `paced` and `uneven`, 201 to 203 for `warm` and `hubs`, and 301 to 303 for `kronecker`. Each of those three groups had a fresh virtual machine.
 `settled` had one turn, with `--rate 2M --seconds 100`, the default seed and each build's own driver. In both builds its pace did not change, 10.0M edges arrived and 10.2M departed.
-The data lay in memory, because ten nodes on one virtual disk [measure that disk](record-cost.md#the-other-workloads). The runs of the next two sections were on a disk, except those of slow machines.
+The data lay in memory, because ten nodes on one virtual disk [measure that disk](record-cost.md#the-other-workloads). The table of the next section was taken on a disk.
 
 A cell lists its runs in order. These are all 38 runs. None failed, and every sampled count was right. At a peak more is offered than is let in, so the p99 includes the wait of refused batches.
 
