@@ -333,3 +333,32 @@ A model then judges every `first_seen`, every `closed_at` and the rounds of the 
 At 2M records/s, T was fresh [12 s](past-runs.md#faults-and-overload) after the start of a site that had been down for ten minutes, and 41 s after a power loss everywhere. That took [88 s](evidence.md#two-faults-at-once-on-5-january-2027) when a site was still catching up and a disk was lost too.
 A full disk (3.9 s) and a site destroyed and retired (fresh after 18 s, with 10M records) were last measured
 [on an earlier version](evidence.md).
+
+## The checks of the final code of 0.3.0
+
+Each run had `60a528a6`, five sites of two nodes on nine cores, no optimizing compiler, the default limits and 2,000 records/s, some of them dated. No seed was run twice. **No batch was lost, every count and date was exact, and T never went back.**
+
+| Faults | Seed | Answers recounted | Cores busy | Oldest T with no site out | Broken |
+|---|--:|--:|--:|--:|---|
+| Partial and one-way partitions of ZooKeeper's leader, beside a dead voter and a slow node; backups and a restore | 9601 | 23,711 | 81% | 12.3 s | None |
+| Retention of 40 s; losses of power; slow, paused and killed twins | 9602 | 26,903 | 85% | 14.3 s | None, but **the run was not whole** |
+| The partition that left `3cb1708c` without a leader; a site destroyed, retired and replaced | 9603 | 16,445 | 70% | 7.6 s | None |
+| Handovers of lanes; empty and old disks; a flood of 14 million records while a site was down | 9604 | 24,125 | 87% | 9.6 s | None |
+| Wrong clocks; a new node and new plans beside deaths | 9605 | 26,882 | 88% | 6.7 s | None |
+| Retention of 40 s; twins; losses of power | 9606 | 28,823 | 91% | 13.9 s | None |
+| Retention of 40 s; waking replicas; backups and a restore | 9608 | 21,804 | 88% | 12.3 s | None that is judged, but **35 alerts were false** |
+| Retention of 40 s; a cut, a split, and a dead and a starved link | 9609 | 14,632 | 83% | 14.1 s | None |
+| Random faults, two at a time, with orderly stops, a slow node and erased hubs | 9610 | 20,430 | 84% | 9.0 s | **42**, by 2 of 10,493 batches |
+
+The two late batches got a 200 after 5.7 s, from a node that had just been held to a tenth of the time. That is the known breach of promise 42.
+
+In seed 9602 the checker failed to empty a folder that was a mount point. One node stayed down from then on, and promises 7 and 128 were not judged. Seed 9606 has the same kinds of fault in the other order, and was whole.
+
+The 35 false alerts of seed 9608 appeared together, just after a dead node had returned. They name ordinary groups of six to eight numbers. Their reasons say that the rest of the network gained "under 0.1%" of its links in some minutes, when nearly all of its 98,000 links were that new. Seed 9602 had one such alert.
+The judge does not check that share. `Pace` must have put it near zero, perhaps from one empty or lopsided sample. **The cause is not proven, and this has no fix and no test.**
+
+Most alerts took over 15 s on these cores, and the slowest took 164 s, after the losses of power. Promise 58 is no firm promise, but these runs do not bear it out.
+
+The Java producer was tried by itself, under a retention of 75 s. `ingest` sent a million shuffled calls from 100 days to two sites, and a node of each site was killed meanwhile. All edges then expired, and a million calls from 20 days brought most of them back, beside two more deaths. Both times the triangles, and the dates of all 507,537 and 507,390 edges, equalled a separate count.
+
+Only the flood made shadows stand by and trace epochs. No run had a graph beyond memory or damaged files, and the checker's self-test was not run again.
