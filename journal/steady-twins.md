@@ -108,7 +108,7 @@ The cold starts were twice as slow as in the runs above, and nearly as slow as t
 
 ## Shadows that get in the way
 
-[The worst ten seconds at 6M/s](where-time-goes.md#what-stands-in-the-way-now) came just after a machine had loaded a shadow's graph, while its twin was slow. That run's logs were gone, so we read the rules, and reproduced these in the simulation.
+[The worst ten seconds at 6M/s](where-time-goes.md#with-steady-twins-reads-ahead-of-the-epochs-and-lanes-that-stay) came just after a machine had loaded a shadow's graph, while its twin was slow. That run's logs were gone, so we read the rules, and reproduced these in the simulation.
 On 40 overloaded machines, 23 verdicts of slowness came with 79 loads in under three minutes. In most of them the loser had indeed taken about twice as long for a record as its twin.
 
 | What happened | Now |

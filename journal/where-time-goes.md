@@ -201,7 +201,7 @@ It is one run with all those changes together, so it does not say what each gain
 
 `tercet verify` found all 384,348 counts right, of the whole graph and the watched subscribers, while 380 million edges arrived and 145 million departed. No question went unanswered, but the driver now asks a second node, which it did not before.
 
-**The faults.** Four minutes in, the leader of a lane at the busiest site lost power, and started 20 s later. Its lane was taken over in 0.4 s, and the slowest record of those 20 s took 3.1 s to reach an answer. One acknowledgement took 15 s and one answer 9 s, which we did not trace. Its disk did not drop unsynced writes.
+**The faults.** Four minutes in, the leader of a lane at the busiest site lost power, and started 20 s later. Its lane was taken over in 0.4 s, and the slowest record of those 20 s took 3.1 s to reach an answer. One acknowledgement took 15 s and one answer 9 s, which were [the clients' timeouts](bugs/clients-waited-for-a-restarted-machine.md). Its disk did not drop unsynced writes.
 Three minutes later a machine lost power and its disk, and started empty after 15 s. It had copied both of its graphs after under three minutes.
 
 | Step | Of | At 2M/s, the typical epoch: half, 90%, last, ms | The slowest 1% | At 6M/s, the typical epoch | The slowest 1% | Offered 14M/s, the typical epoch | Limit |
@@ -236,6 +236,9 @@ The machines now wait mostly for the next epoch, as they should. At 2M/s the nod
 
 Lanes changed their leader three times without a fault, by handovers, and logs moved 27 times in 24 minutes. Status put the capacity at 8.7 to 10M/s while 6M/s ran, which is 21 to 31% under the 12.7M/s that followed.
 
+What stood in the way then was a part whose twins were both hindered, just after one had spent 10 s on loading a shadow's graph, and acknowledgements that paused for about a second. Oslo's driver saw one over 0.7 s in 14 of 48 spans of five seconds, and in 5 of the 132 after its lane's leader had changed.
+At 14M/s one part was full: its leader computed for 80% of the time, while the mean was 35%. This run cost 284 core-hours.
+
 ## With the last fixes
 
 **Once clients leave a machine that has restarted, logs shun a bookie that stalls, and shadows wake less readily, is the p99 within 1.6 s for 15 minutes at 2M/s, and within 2 s at 6M/s through the two faults? If acknowledgements still pause, at which stage?**
@@ -267,14 +270,50 @@ It also woke the pair's shadow, and 40 s later began to send its files to the em
 
 **The pauses of acknowledgements are admission.** Of 64 slow batches that lanes logged before the lost disk, 49 had mostly waited for counting to catch up, and 12 for a copy.
 
+### The second run, with departures
+
+This is seed 13, started on time. **2M/s met their goal. 6M/s missed theirs by far, and were worse than at `a15bb063`.** The hosts took 0.35 cores at 2M/s, and 0.58 at 6M/s, against 0.2 then. No run had both builds on the same hosts, so we cannot rule out that the last fixes share the blame.
+
+| Offered | Seconds | Taken, M/s | Refusals | Record to answer: median, p99, s | Oldest T, s | Copies between sites |
+|---|--:|--:|--:|--:|--:|--:|
+| Up to 2M/s, from cold caches | 60 | 1.76 | 281 | 1.41, 12.9 | 2.8 | 2.93 |
+| 2M/s | 900 | All | 0 | 0.96, 1.53 | 4.0 | 2.38 |
+| Up to 6M/s, at once | 30 | 5.36 | 0 | 1.27, 2.96 | 3.1 | 2.33 |
+| 6M/s, with the two faults | 900 | All | **104,971** | 1.54, **25.0** | 10.5 | 2.25 |
+
+`tercet verify` found all 506,367 counts right, while 374 million edges arrived and 193 million departed. One node [hung as it started](bugs/start-up-deadlock-of-carriers.md), and joined a minute into the 2M/s.
+
+| Step | Of | At 2M/s, the typical epoch: half, 90%, last, ms | The slowest 1% | At 6M/s, the typical epoch | The slowest 1% | Limit |
+|---|--:|--:|--:|--:|--:|--:|
+| Sealed | 10 lanes | 130, 193, 193 | 165, 426, 426 | 141, 224, 224 | 171, 597, 597 | 165 |
+| Begun | 60 parts | 275, 310, 340 | 491, 555, 592 | 301, 386, 436 | 731, 6,372, 6,483 | 290 |
+| Closed | 60 parts | 314, 361, 388 | 537, 706, 734 | 449, 656, 715 | 1,003, 6,870, 6,936 | 330 |
+| Tallied, at any site | 60 parts | 411, 442, 464 | 744, 780, 831 | 700, 753, 800 | 6,910, 6,976, 7,029 | 455 |
+| Published | | **791** | **1,192** | **1,184** | **7,423** | **630** |
+
+| A machine's time: the mean, and the most | At 2M/s | At 6M/s |
+|---|--:|--:|
+| Computing: cores that the node used, of four | 0.52, 0.96 | 0.88, 1.35 |
+| Cores that its host took | 0.35, 1.83 | 0.58, 1.94 |
+| Machines whose hosts took over one | 5 | 15 |
+| Sending, MB/s | 5.7, 14 | 12, 37 |
+| On disk: share of the time with a request in flight | 16%, 32% | 28%, 44% |
+| Its leaders, in percent of one: their own work | 12 | 24 |
+| Waiting for their teams' letters | 8, 14 | 21, 49 |
+| Waiting for the lanes | 78, 85 | 51, 71 |
+
+In 98% of the slowest tenth of the epochs at 6M/s, the longest stretch was a team's wait for its earlier epochs, mostly at Virginia.
+**The refusals began before either fault.** They lasted from second 213 to 301, with the loss of power at 242, and again from 335 to 370. The lost disk at 420 made T about 8 s old, and caused four seconds of refusals.
+In the first spell the busiest leaders were at Madrid, on machines whose hosts took 1.0 to 1.7 cores. In the second, one at Virginia computed all the time, with 35,000 reads a second, and had made a shadow whole shortly before. We did not trace the first spell further.
+
+The two runs cost 394 and 358 core-hours.
+
 ## What stands in the way now
 
 The figures are measured, and the cures are guesses.
 
-1. **A part whose twins are both hindered still holds a team for seconds.** Nodes were judged slow 35 times. The worst ten seconds at 6M/s came when a node at Virginia was slow, just after its twin's machine had spent 10 s on loading the graph of a shadow's part. Both twins were behind, and T was 3.4 s old. A machine whose twin is slow should take on no such work.
-2. **Acknowledgements pause for about a second now and then.** In the first four minutes at 6M/s, Oslo's driver saw one over 0.7 s in 14 of 48 spans of five seconds, and in 5 of the 132 after its lane's leader had changed. Admission, the bookies' syncs and the driver itself are all possible causes.
-3. **A cold start** has a p99 of 5.4 s, and 61 refusals in its first 20 s.
-4. **At 14M/s one part was full.** Its leader computed for 80% of the time, on a machine that had been judged slow before, while the mean was 35%. More parts would spread that, at the price of racing.
-5. **The disks are nearly full.** At 6M/s the free space fell from 7.3 to 5.4 GB on average, and status gave single machines 20 minutes. So a whole busy hour is unproven on these disks.
-
-This run cost 284 core-hours.
+1. **On crowded hosts, 6M/s leave too little room.** A part whose twins are both hindered, or whose only twin is, holds its team for a minute or more. More than two machines would have to be able to take a part, or a part would have to be smaller.
+2. **Replicas still wake too often.** In half an hour, nodes were judged slow 193 times, and a replica was made whole 98 times. A machine that holds an awake shadow beside its own part read four times as much. [The last change](steady-twins.md#shadows-that-get-in-the-way) did not end that.
+3. **A machine that leads a part alone also serves the copy for its lost twin.** The other site has the same files.
+4. **A cold start** has a p99 of 10 to 13 s, and refuses for its first 20 s.
+5. **The disks are nearly full.** At 6M/s status gave single machines 20 minutes, so a whole busy hour is unproven on these disks.
