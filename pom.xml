@@ -11,6 +11,7 @@
   <modules>
     <module>modules/core/model</module>
     <module>modules/core/api</module>
+    <module>modules/core/reading</module>
     <module>modules/core/planner</module>
     <module>modules/core/graph</module>
     <module>modules/platform/interfaces</module>
@@ -120,6 +121,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-reading</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -43,8 +43,8 @@
       <version>11.39</version>
     </dependency>
     <dependency>
-      <groupId>com.googlecode.libphonenumber</groupId>
-      <artifactId>libphonenumber</artifactId>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-reading</artifactId>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

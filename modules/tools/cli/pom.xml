@@ -64,8 +64,8 @@
       </exclusions>
     </dependency>
     <dependency>
-      <groupId>com.googlecode.libphonenumber</groupId>
-      <artifactId>libphonenumber</artifactId>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-reading</artifactId>
     </dependency>
     <dependency>
       <groupId>me.tongfei</groupId>

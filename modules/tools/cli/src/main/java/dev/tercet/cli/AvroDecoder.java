@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.Rejected;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.apache.avro.Conversions;

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.Rejected;
 import java.time.LocalDate;
 import java.time.Month;
 import java.util.ArrayList;

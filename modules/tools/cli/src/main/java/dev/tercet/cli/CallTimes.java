@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.client.CallTimeLimits;
+import dev.tercet.reading.Rejected;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.Fields;
+import dev.tercet.reading.SubscriberReader;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.SubscriberReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

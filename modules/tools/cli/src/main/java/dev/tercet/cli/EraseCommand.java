@@ -7,6 +7,8 @@ import dev.tercet.api.Privacy;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.Lines;
+import dev.tercet.reading.PhoneNumbers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

@@ -3,6 +3,12 @@ package dev.tercet.cli;
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import dev.tercet.api.RecordSink;
 import dev.tercet.model.Numbers;
+import dev.tercet.reading.Ids;
+import dev.tercet.reading.NumberingPlan;
+import dev.tercet.reading.PhoneNumbers;
+import dev.tercet.reading.Rejected;
+import dev.tercet.reading.Spelling;
+import dev.tercet.reading.SubscriberReader;
 import java.math.BigInteger;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -174,7 +180,7 @@ final class GraphIds implements Ids {
     }
 
     private static boolean isGap(String text) {
-        return MISSING.matcher(text).matches() || TextRows.isError(text);
+        return MISSING.matcher(text).matches() || Spelling.isError(text);
     }
 
     private long named(String name) throws Rejected {

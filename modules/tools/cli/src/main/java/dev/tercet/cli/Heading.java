@@ -1,5 +1,10 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.Fields;
+import dev.tercet.reading.Lines;
+import dev.tercet.reading.Rejected;
+import dev.tercet.reading.Spelling;
+import dev.tercet.reading.SubscriberReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -297,7 +302,7 @@ record Heading(
                     || layout.columns().isEmpty()
                             && BEGINS_WITH_NUMBER.matcher(line).lookingAt()
                     || layout.isEdgeList() && ATTRIBUTES.matcher(line).find()
-                    || TextRows.isError(line);
+                    || Spelling.isError(line);
         }
 
         /**

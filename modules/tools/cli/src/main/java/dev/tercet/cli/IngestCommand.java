@@ -191,13 +191,13 @@ final class IngestCommand implements Callable<Void> {
             }
             TimeColumn time = TimeColumn.of(timeColumn, times.reader());
             if (time == null) {
-                files.read(producer::add, rejects, () -> SiteCountries.of(client));
+                files.read(producer::add, rejects, () -> NumberOptions.countriesOf(client));
             } else {
                 CallsByMinute calls = new CallsByMinute(
                         CallsByMinute.HELD_RECORDS,
                         System.currentTimeMillis(),
                         minute -> (first, second) -> producer.add(first, second, minute));
-                files.read(calls, time, rejects, () -> SiteCountries.of(client));
+                files.read(calls, time, rejects, () -> NumberOptions.countriesOf(client));
                 calls.send();
             }
             if (wait) {

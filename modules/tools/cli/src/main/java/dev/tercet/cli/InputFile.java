@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.Input;
 import java.io.BufferedInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 
 /** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
-record InputFile(String name) {
+record InputFile(String name) implements Input {
     static final int BUFFER_BYTES = 1 << 16;
     private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
 
@@ -128,19 +129,8 @@ record InputFile(String name) {
         }
     }
 
-    TercetException badRequest(String what) {
-        return new TercetException(ErrorCode.BAD_REQUEST, label() + " " + what);
-    }
-
-    TercetException badLine(long line, String why) {
-        return badRecord("line " + line + ": " + why);
-    }
-
-    TercetException badRecord(String whereAndWhy) {
-        return new TercetException(ErrorCode.BAD_RECORD, label() + ", " + whereAndWhy);
-    }
-
-    String label() {
+    @Override
+    public String label() {
         return isStandardInput() ? "standard input" : name;
     }
 

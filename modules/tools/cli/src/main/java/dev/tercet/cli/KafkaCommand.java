@@ -70,7 +70,7 @@ final class KafkaCommand implements Callable<Void> {
                 messages.sender(target.client()),
                 new KafkaSource.Options(
                         topics,
-                        messages.format(() -> SiteCountries.of(target.client(STATUS_TIMEOUT))),
+                        messages.format(() -> NumberOptions.countriesOf(target.client(STATUS_TIMEOUT))),
                         allowsMostlyBad,
                         dead,
                         settings()));

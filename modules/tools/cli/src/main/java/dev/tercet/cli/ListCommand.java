@@ -4,6 +4,7 @@ import dev.tercet.api.Alerts;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.NumberFile;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -72,8 +73,9 @@ final class ListCommand implements Callable<Void> {
         List<NumberFile.Row> rows = new ArrayList<>();
         given.forEach(number -> rows.add(new NumberFile.Row(number, "")));
         if (file != null) {
-            rows.addAll(new NumberFile(new InputFile(file), column, numbers.reader(() -> SiteCountries.of(client)))
-                    .read(Alerts.MAX_LISTED));
+            InputFile input = new InputFile(file);
+            rows.addAll(new NumberFile(input, column, numbers.reader(() -> NumberOptions.countriesOf(client)))
+                    .read(input.decompress(input.openRaw(), true), Alerts.MAX_LISTED));
         }
         if (rows.isEmpty() && (remove || note != null || threshold != null)) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "give numbers or --file");

@@ -7,6 +7,8 @@ import dev.tercet.api.BadRecord;
 import dev.tercet.api.RecordSink;
 import dev.tercet.kafka.MessageFormat;
 import dev.tercet.model.Json;
+import dev.tercet.reading.Rejected;
+import dev.tercet.reading.SubscriberReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.Rejected;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;

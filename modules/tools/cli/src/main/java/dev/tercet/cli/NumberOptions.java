@@ -1,7 +1,14 @@
 package dev.tercet.cli;
 
+import dev.tercet.api.Status;
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.PhoneNumbers;
+import dev.tercet.reading.SiteCountries;
+import dev.tercet.reading.SubscriberReader;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,5 +75,14 @@ final class NumberOptions {
 
     boolean isAnyId() {
         return anyId;
+    }
+
+    /** Those of the site to which the client sends its batches. */
+    static SiteCountries countriesOf(TercetClient client) {
+        Status status = client.status();
+        String name = client.nodes().getFirst().site() == null
+                ? status.site()
+                : client.nodes().getFirst().site();
+        return SiteCountries.of(name, Objects.requireNonNullElse(status.sites(), List.of()));
     }
 }

@@ -9,6 +9,7 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.Rejected;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;

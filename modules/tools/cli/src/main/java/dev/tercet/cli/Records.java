@@ -1,6 +1,9 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.RecordSink;
+import dev.tercet.reading.Ids;
+import dev.tercet.reading.Rejected;
+import dev.tercet.reading.SubscriberReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.Rejected;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

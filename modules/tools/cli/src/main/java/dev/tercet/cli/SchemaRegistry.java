@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.Rejected;
 import java.net.HttpURLConnection;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.PhoneNumbers;
+import dev.tercet.reading.Spelling;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 

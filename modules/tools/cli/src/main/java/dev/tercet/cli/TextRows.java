@@ -1,5 +1,9 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.Fields;
+import dev.tercet.reading.Lines;
+import dev.tercet.reading.Rejected;
+import dev.tercet.reading.Spelling;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rows below a text file's heading, so that a bad row can be set aside and the next one read. */
 final class TextRows {
     private static final String NO_QUOTES = "; give --no-quotes if quotes are plain text in this file";
-    private static final Pattern SPREADSHEET_ERROR =
-            Pattern.compile("#(N/A|NV|[\\p{Lu}/0_¡¿]+[!?]|#+\\s*[,;\t]\\s*\\d)");
     private static final Pattern DIALLED_CODE = Pattern.compile("#[0-9]+[#*]");
     private static final Pattern MARKED_WORD = Pattern.compile("\\s*[#%][^\\s#%]+[\\s,;|]+\\S");
 
@@ -59,18 +61,13 @@ final class TextRows {
             return layout.isEdgeList() && text.startsWith("%");
         }
         return layout.isEdgeList()
-                ? !isError(text) && !DIALLED_CODE.matcher(text).lookingAt()
+                ? !Spelling.isError(text) && !DIALLED_CODE.matcher(text).lookingAt()
                 : text.equals("#") || text.startsWith("# ");
     }
 
     /** Among names, a comment such as {@code #ann bo} may as well be a row. */
     static boolean mayBeRowOfNames(String comment) {
         return MARKED_WORD.matcher(comment).lookingAt();
-    }
-
-    /** Whether the text begins as a spreadsheet's cell does when its formula has failed. */
-    static boolean isError(String text) {
-        return SPREADSHEET_ERROR.matcher(text).lookingAt();
     }
 
     void read() throws IOException {

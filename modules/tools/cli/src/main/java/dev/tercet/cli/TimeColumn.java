@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.reading.Rejected;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;

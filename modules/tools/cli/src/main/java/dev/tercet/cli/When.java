@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.Moment;
+import dev.tercet.reading.Rejected;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.reading.Rejected;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;

@@ -3,6 +3,9 @@ package dev.tercet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.reading.NumberFile;
+import dev.tercet.reading.SiteCountries;
+import dev.tercet.reading.SubscriberReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +85,6 @@ class InvestigatingCommandsTest {
         Path file = Files.writeString(folder.resolve("known.csv"), text);
         return new NumberFile(
                         new InputFile(file.toString()), column, SubscriberReader.international(SiteCountries.NONE))
-                .read(10);
+                .read(Files.newInputStream(file), 10);
     }
 }

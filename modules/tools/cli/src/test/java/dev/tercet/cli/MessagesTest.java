@@ -9,6 +9,7 @@ import dev.tercet.api.RecordSink;
 import dev.tercet.kafka.MessageFormat;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.SiteCountries;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;

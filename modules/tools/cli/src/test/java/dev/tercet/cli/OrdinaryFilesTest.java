@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.client.NodeClient;
 import dev.tercet.model.Edges;
+import dev.tercet.reading.SiteCountries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,6 +8,8 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tercet.kafka.MessageFormat;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.reading.SiteCountries;
+import dev.tercet.reading.SubscriberReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;

@@ -1,4 +1,4 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,7 +13,7 @@ import org.apache.commons.io.input.ProxyReader;
 import org.jspecify.annotations.Nullable;
 
 /** The numbered lines of a text file, in bounded memory. */
-final class Lines {
+public final class Lines {
     /** A quote that is never closed would otherwise pull the rest of the file into memory. */
     private static final int MAX_ROW_CHARS = 1 << 20;
 
@@ -24,7 +24,7 @@ final class Lines {
     private long rowChars;
     private boolean hasEnded;
 
-    Lines(InputFile file, InputStream in) throws IOException {
+    public Lines(Input file, InputStream in) throws IOException {
         text = new BufferedReader(new ProxyReader(decode(in)) {
             @Override
             protected void afterRead(int chars) {
@@ -38,8 +38,7 @@ final class Lines {
     }
 
     /** The first line of the next row, or null at the end. */
-    @Nullable
-    String beginRow() throws IOException {
+    public @Nullable String beginRow() throws IOException {
         rowLine = linesRead + 1;
         rowChars = 0;
         String line = continueRow();
@@ -47,16 +46,14 @@ final class Lines {
         return line != null && !line.isEmpty() && line.charAt(0) == ByteOrderMark.UTF_BOM ? line.substring(1) : line;
     }
 
-    @Nullable
-    String continueRow() throws IOException {
+    public @Nullable String continueRow() throws IOException {
         String line = peek();
         peeked = null;
         linesRead++;
         return line;
     }
 
-    @Nullable
-    String peek() throws IOException {
+    public @Nullable String peek() throws IOException {
         if (peeked == null && !hasEnded) {
             peeked = text.readLine();
         }
@@ -64,7 +61,7 @@ final class Lines {
     }
 
     /** Where the current row began, counted from 1. */
-    long rowLine() {
+    public long rowLine() {
         return rowLine;
     }
 

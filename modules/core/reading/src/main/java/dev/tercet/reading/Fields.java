@@ -1,4 +1,4 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -7,17 +7,17 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a row of text into fields, with the quotes of RFC 4180, or with those that Spark and MySQL write as {@code \"}. */
-final class Fields {
+public final class Fields {
     /** As a delimiter: a run of spaces, or a tab. Each further tab ends an empty field. */
-    static final char BLANKS = Character.MAX_VALUE;
+    public static final char BLANKS = Character.MAX_VALUE;
 
-    static final String USUAL_DELIMITERS = ",\t;|";
+    public static final String USUAL_DELIMITERS = ",\t;|";
 
     private static final Pattern ESCAPED = Pattern.compile("\\\\[\\\\\"]");
     private static final Pattern QUOTED = Pattern.compile("(?:\"[^\"]*+\")++");
 
     /** Gives the next line when a quoted field goes on, or null if there is none. */
-    interface More {
+    public interface More {
         @Nullable
         String line() throws IOException;
     }
@@ -36,7 +36,7 @@ final class Fields {
     }
 
     /** Fails if the quoting is broken. Spaces before a field are left out. */
-    static List<String> split(String line, char delimiter, More more) throws IOException, Rejected {
+    public static List<String> split(String line, char delimiter, More more) throws IOException, Rejected {
         Fields row = new Fields(line, delimiter, more, hasEscapes(line, delimiter));
         List<String> fields = new ArrayList<>();
         do {
@@ -64,7 +64,7 @@ final class Fields {
     }
 
     /** The same, where a quote is a character like any other. */
-    static List<String> splitPlainly(String line, char delimiter) {
+    public static List<String> splitPlainly(String line, char delimiter) {
         Fields row = new Fields(line, delimiter, () -> null, false);
         List<String> fields = new ArrayList<>();
         do {

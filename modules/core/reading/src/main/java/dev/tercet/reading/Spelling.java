@@ -1,11 +1,11 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Takes off what programs write around a number, where that leaves no doubt about any of its digits. */
-final class Spelling {
+public final class Spelling {
     private static final Pattern UNSEEN = Pattern.compile("\\p{Cf}");
     private static final Pattern SPACE = Pattern.compile("\\p{Zs}");
     private static final Pattern HYPHEN = Pattern.compile("\\p{Pd}");
@@ -25,13 +25,21 @@ final class Spelling {
 
     private static final Pattern COUNTRY_OF_ADDRESS = Pattern.compile("(?i);phone-context=(?:\\+|%2B)([0-9().-]+)");
 
+    private static final Pattern SPREADSHEET_ERROR =
+            Pattern.compile("#(N/A|NV|[\\p{Lu}/0_¡¿]+[!?]|#+\\s*[,;\t]\\s*\\d)");
+
     private Spelling() {}
+
+    /** Whether the text begins as a spreadsheet's cell does when its formula has failed. */
+    public static boolean isError(String text) {
+        return SPREADSHEET_ERROR.matcher(text).lookingAt();
+    }
 
     /**
      * A number as it looks: without a spreadsheet's guard against rounding, unseen marks, or unusual spaces and hyphens,
      * and as an integer if it was written as a float.
      */
-    static String plain(String text) {
+    public static String plain(String text) {
         if (FLOAT.matcher(text).matches()) {
             return text.substring(0, text.indexOf('.'));
         } else if (EXPONENT.matcher(text).matches() || ROUND_ID.matcher(text).matches()) {
@@ -46,7 +54,7 @@ final class Spelling {
     }
 
     /** The telephone number in an address such as {@code sip:+4791234567@example.net}. Other text stays as it is. */
-    static String withoutAddress(String text) {
+    public static String withoutAddress(String text) {
         if (text.indexOf(':') < 0) {
             return text;
         }

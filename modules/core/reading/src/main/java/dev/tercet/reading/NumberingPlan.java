@@ -1,4 +1,4 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param trunk what is dialled before a number only within the country; empty if there is no such prefix
  * @param lengths those that a number may have after the country's code
  */
-record NumberingPlan(String code, String trunk, BitSet lengths) {
+public record NumberingPlan(String code, String trunk, BitSet lengths) {
     private static final int MOST_CODE_DIGITS = 3;
     private static final int MOST_DIGITS = 15;
 
@@ -36,7 +36,7 @@ record NumberingPlan(String code, String trunk, BitSet lengths) {
     }
 
     /** The one spelling under which an international number is saved. */
-    static long subscriber(long number) throws Rejected {
+    public static long subscriber(long number) throws Rejected {
         String digits = Long.toString(number);
         int code = 0;
         for (int at = 0; at < Math.min(MOST_CODE_DIGITS, digits.length() - 1); at++) {
@@ -48,7 +48,7 @@ record NumberingPlan(String code, String trunk, BitSet lengths) {
         throw new Rejected("the number does not begin with a country's code");
     }
 
-    static NumberingPlan of(int code) {
+    public static NumberingPlan of(int code) {
         NumberingPlan plan = BY_CODE.get(code);
         if (plan == null) {
             plan = load(code);

@@ -1,6 +1,5 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
-import com.carrotsearch.hppc.LongHashSet;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
@@ -8,13 +7,15 @@ import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
 /** Rewrites numbers as they are written in one region into international form, and refuses to guess. */
-final class PhoneNumbers {
+public final class PhoneNumbers {
     /**
      * libphonenumber would also read letters as keypad digits, drop extensions, and take the point in 47912345.0 for
      * punctuation. Each of those can give somebody else's number.
@@ -38,20 +39,20 @@ final class PhoneNumbers {
     private static final String NOWHERE = "ZZ";
 
     /** Reads only numbers that have their plus sign. */
-    static final PhoneNumbers INTERNATIONAL = new PhoneNumbers(NOWHERE, true);
+    public static final PhoneNumbers INTERNATIONAL = new PhoneNumbers(NOWHERE, true);
 
     /** Short codes have up to eight digits with their country code. Only a few small places have such subscribers. */
     private static final long NINE_DIGITS = 100_000_000;
 
     private static final long SEVEN_DIGITS = 1_000_000;
-    private static final LongHashSet PLACEHOLDERS = placeholders();
+    private static final long[] PLACEHOLDERS = placeholders();
 
     private final PhoneNumberUtil library = PhoneNumberUtil.getInstance();
     private final String region;
     private final boolean onlyNational;
 
     /** @param onlyNational the user vouches that every foreign number has a plus sign or an international prefix */
-    PhoneNumbers(String region, boolean onlyNational) {
+    public PhoneNumbers(String region, boolean onlyNational) {
         this.region = region.toUpperCase(Locale.ROOT);
         this.onlyNational = onlyNational;
         if (!region.equals(NOWHERE) && !library.getSupportedRegions().contains(this.region)) {
@@ -61,30 +62,30 @@ final class PhoneNumbers {
     }
 
     /** Whether switches and databases write this where they have no number. */
-    static boolean isPlaceholder(long number) {
-        return PLACEHOLDERS.contains(number);
+    public static boolean isPlaceholder(long number) {
+        return Arrays.binarySearch(PLACEHOLDERS, number) >= 0;
     }
 
     /** @param number with its country code */
-    static boolean isTooShort(long number) {
+    public static boolean isTooShort(long number) {
         return number < SEVEN_DIGITS
                 || number < NINE_DIGITS && validReading(number).isEmpty();
     }
 
     /** The valid number that these digits reach after a plus sign. */
-    static Optional<Long> validReading(long number) {
+    public static Optional<Long> validReading(long number) {
         return INTERNATIONAL
                 .parse("+" + number)
                 .filter(INTERNATIONAL.library::isValidNumber)
                 .map(valid -> Long.parseLong(INTERNATIONAL.digits(valid)));
     }
 
-    static boolean isValid(long number) {
+    public static boolean isValid(long number) {
         return validReading(number).equals(Optional.of(number));
     }
 
     /** Returns the country code and the national number, as digits alone. */
-    String normalise(String text) throws Rejected {
+    public String normalise(String text) throws Rejected {
         if (!PLAINLY_WRITTEN.matcher(text).matches()
                 && !WITH_POINTS.matcher(text).matches()) {
             throw new Rejected("a number has only digits, a leading +, spaces, hyphens and brackets");
@@ -128,27 +129,29 @@ final class PhoneNumbers {
                 : parse("+" + digits.substring(2)).filter(library::isValidNumber);
     }
 
-    private static LongHashSet placeholders() {
+    private static long[] placeholders() {
         // Counting along the keys, ten zeros or nines in North America, and a number that overflowed 32 bits.
-        LongHashSet all = LongHashSet.from(
-                123_456_789,
-                1_234_567_890,
-                11_234_567_890L,
-                10_000_000_000L,
-                19_999_999_999L,
-                Integer.MAX_VALUE,
-                0xFFFF_FFFFL);
+        LongStream.Builder all = LongStream.builder();
+        LongStream.of(
+                        123_456_789,
+                        1_234_567_890,
+                        11_234_567_890L,
+                        10_000_000_000L,
+                        19_999_999_999L,
+                        Integer.MAX_VALUE,
+                        0xFFFF_FFFFL)
+                .forEach(all);
         for (String word :
                 List.of("ANONYMOUS", "RESTRICTED", "BLOCKED", "UNKNOWN", "UNAVAILABLE", "PRIVATE", "WITHHELD")) {
             String keys = PhoneNumberUtil.convertAlphaCharactersInNumber(word);
-            all.addAll(Long.parseLong(keys), Long.parseLong("1" + keys));
+            all.add(Long.parseLong(keys)).add(Long.parseLong("1" + keys));
         }
         for (long ones = 1_111_111; ones <= Numbers.MAX; ones = 10 * ones + 1) {
             for (int digit = 1; digit <= 9; digit++) {
                 all.add(digit * ones);
             }
         }
-        return all;
+        return all.build().sorted().toArray();
     }
 
     private Optional<PhoneNumber> parse(String text) {

@@ -1,15 +1,15 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 /** Why one line of a file cannot become a record. There may be millions, so it has no stack trace. */
-final class Rejected extends Exception {
+public final class Rejected extends Exception {
     private final String reason;
 
-    Rejected(String reason) {
+    public Rejected(String reason) {
         super(reason, null, false, false);
         this.reason = reason;
     }
 
-    String reason() {
+    public String reason() {
         return reason;
     }
 }

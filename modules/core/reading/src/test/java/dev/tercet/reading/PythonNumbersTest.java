@@ -1,4 +1,4 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -17,23 +17,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param column null for one of the usual names
  */
-record NumberFile(InputFile file, @Nullable String column, SubscriberReader reader) {
+public record NumberFile(Input file, @Nullable String column, SubscriberReader reader) {
     private static final Pattern NUMBERS =
             Pattern.compile("(?i)((tele)?phone[ _-]?)?numbers?|subscribers?|msisdns?|(tele)?phones?");
     private static final Pattern NOTES = Pattern.compile("(?i)notes?|reasons?|comments?|why");
 
     /** @param note empty if there is none */
-    record Row(long number, String note) {}
+    public record Row(long number, String note) {}
 
     /** @param notes -1 if there is no such column */
     private record Header(char delimiter, int width, int numbers, int notes) {}
 
-    List<Row> read(int most) throws IOException {
+    public List<Row> read(InputStream in, int most) throws IOException {
         List<Row> rows = new ArrayList<>();
         Header header = null;
         TercetException aboveHeader = null;
-        try (InputStream bytes = file.decompress(file.openRaw(), true)) {
-            Lines lines = new Lines(file, bytes);
+        try (in) {
+            Lines lines = new Lines(file, in);
             for (String text; (text = lines.beginRow()) != null; ) {
                 Optional<Header> next = headerIn(text);
                 if (next.isPresent() && rows.isEmpty()) {
@@ -53,7 +53,7 @@ record NumberFile(InputFile file, @Nullable String column, SubscriberReader read
                     }
                 }
                 if (rows.size() > most) {
-                    throw file.badRequest("has over " + Words.number(most) + " numbers, which is the most");
+                    throw file.badRequest("has over " + most + " numbers, which is the most");
                 }
             }
         }

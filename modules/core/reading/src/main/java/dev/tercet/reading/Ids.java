@@ -1,10 +1,10 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import dev.tercet.api.RecordSink;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a field into one end of an edge. */
-interface Ids {
+public interface Ids {
     /** @param field null if it is missing */
     long read(@Nullable Object field) throws Rejected;
 

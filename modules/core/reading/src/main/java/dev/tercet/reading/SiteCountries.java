@@ -1,11 +1,9 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import dev.tercet.api.Status;
-import dev.tercet.client.TercetClient;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,25 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isKnown false for a site that was founded without a region, whose switches may be in any country
  */
-record SiteCountries(List<Integer> codes, boolean isKnown) {
+public record SiteCountries(List<Integer> codes, boolean isKnown) {
     /** For numbers that are known to be international. */
-    static final SiteCountries NONE = new SiteCountries(List.of());
+    public static final SiteCountries NONE = new SiteCountries(List.of());
 
-    SiteCountries(List<Integer> codes) {
+    public SiteCountries(List<Integer> codes) {
         this(codes, true);
     }
 
-    /** Of the site to which the client sends its batches. */
-    static SiteCountries of(TercetClient client) {
-        Status status = client.status();
-        String name = client.nodes().getFirst().site() == null
-                ? status.site()
-                : client.nodes().getFirst().site();
-        return of(name, Objects.requireNonNullElse(status.sites(), List.of()));
-    }
-
     /** A site's switches stay where they are when its region moves to another site. */
-    static SiteCountries of(@Nullable String name, List<Status.Site> sites) {
+    public static SiteCountries of(@Nullable String name, List<Status.Site> sites) {
         List<String> prefixes = sites.stream()
                 .flatMap(site -> site.regions().stream()
                         .filter(region ->
@@ -51,7 +40,7 @@ record SiteCountries(List<Integer> codes, boolean isKnown) {
     }
 
     /** @param digits a number that has no plus sign */
-    void requireNotNational(String digits) throws Rejected {
+    public void requireNotNational(String digits) throws Rejected {
         if (!isKnown && !digits.startsWith("0")) {
             throw new Rejected(
                     "without its +, this may be a national number, and this site has no region of its own to tell by;"

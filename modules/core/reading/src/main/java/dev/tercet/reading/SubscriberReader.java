@@ -1,4 +1,4 @@
-package dev.tercet.cli;
+package dev.tercet.reading;
 
 import dev.tercet.api.BadRecord;
 import dev.tercet.api.RecordSink;
@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Turns a field of a file or a message into a subscriber, or says why it is none. One edge cannot be taken back, so
  * whatever has a second reading is rejected. No reason quotes the field, so reasons can be counted. Threads may share it.
  */
-final class SubscriberReader implements Ids {
-    static final long TOO_MANY_DIGITS = 100_000_000_000_000_000L;
+public final class SubscriberReader implements Ids {
+    public static final long TOO_MANY_DIGITS = 100_000_000_000_000_000L;
 
-    static final SubscriberReader ANY_ID = new SubscriberReader(null, SiteCountries.NONE, false);
+    public static final SubscriberReader ANY_ID = new SubscriberReader(null, SiteCountries.NONE, false);
 
     private static final String RANGE = BadRecord.RANGE + "; docs/clients.md says how to send longer pseudonyms";
     private static final Pattern FORMATTED =
@@ -34,11 +34,11 @@ final class SubscriberReader implements Ids {
     }
 
     /** @param countries a field that may be one of their national numbers is rejected */
-    static SubscriberReader international(SiteCountries countries) {
+    public static SubscriberReader international(SiteCountries countries) {
         return new SubscriberReader(null, countries, true);
     }
 
-    static SubscriberReader dialled(PhoneNumbers region) {
+    public static SubscriberReader dialled(PhoneNumbers region) {
         return new SubscriberReader(region, SiteCountries.NONE, true);
     }
 
@@ -85,7 +85,7 @@ final class SubscriberReader implements Ids {
     }
 
     /** A line of {@code a,b}, with a comma or a tab. One that is empty, or begins with {@code "# "}, is skipped. */
-    void readLine(String line, RecordSink sink) throws Rejected {
+    public void readLine(String line, RecordSink sink) throws Rejected {
         String text = line.strip();
         if (text.indexOf('\r') >= 0) {
             throw new Rejected("a line ends with LF or CRLF, not with CR alone");
@@ -114,7 +114,7 @@ final class SubscriberReader implements Ids {
     }
 
     /** A floating-point number may have been rounded to somebody else's. */
-    static String text(@Nullable Object field) throws Rejected {
+    public static String text(@Nullable Object field) throws Rejected {
         return switch (field) {
             case null -> "";
             case String text -> text.strip();
@@ -128,8 +128,8 @@ final class SubscriberReader implements Ids {
     }
 
     /** Names what a spreadsheet has done to a field, or else gives the other reason. */
-    static Rejected notDigits(String text, String otherwise) {
-        if (TextRows.isError(text)) {
+    public static Rejected notDigits(String text, String otherwise) {
+        if (Spelling.isError(text)) {
             return new Rejected("a spreadsheet's error stands in place of a number");
         }
         return new Rejected(
@@ -146,7 +146,7 @@ final class SubscriberReader implements Ids {
     }
 
     /** Returns -1 unless the text is digits after an optional plus sign, and at most {@link #TOO_MANY_DIGITS}. */
-    static long digits(String text) {
+    public static long digits(String text) {
         int from = text.startsWith("+") ? 1 : 0;
         long number = from < text.length() ? 0 : -1;
         for (int i = from; i < text.length(); i++) {
