@@ -68,34 +68,31 @@ final class AlertEndpoints {
         List<Route> routes = new ArrayList<>(List.of(
                 route("GET", "/v1/alerts", this::list, Role.ANALYST)
                         .taking("since", "state", "owner", "number", "limit", "cursor"),
-                route("POST", "/v1/alerts", this::open, Role.ANALYST),
+                route("POST", "/v1/alerts", this::open, Role.ANALYST).reading(MAX_BODY_BYTES),
                 route("GET", "/v1/alert-feed", this::feed, Role.ANALYST).taking("after", "limit"),
                 route("GET", "/v1/alert-events", this::events, Role.ANALYST).taking("after", "limit"),
                 route("GET", ALERT, (exchange, given) -> shown(exchange, alerts.get(given.alert("id"))), Role.ANALYST),
-                route("PATCH", ALERT, this::edit, Role.ANALYST),
+                route("PATCH", ALERT, this::edit, Role.ANALYST).reading(MAX_BODY_BYTES),
                 route("GET", WEBHOOK, (_, _) -> alerts.webhook()),
-                route("PUT", WEBHOOK, this::setWebhook)));
+                route("PUT", WEBHOOK, this::setWebhook).reading(MAX_BODY_BYTES)));
         for (ListName list : ListName.values()) {
             String path = "/v1/lists/" + id(list);
             routes.add(route("GET", path, (exchange, _) -> shown(exchange, alerts.numbers(list)), Role.ANALYST));
-            routes.add(route("POST", path, (exchange, _) -> addAll(exchange, list), Role.ANALYST));
-            routes.add(route("PUT", path + "/{number}", (exchange, _) -> add(exchange, list), Role.ANALYST));
+            routes.add(route("POST", path, (exchange, _) -> addAll(exchange, list), Role.ANALYST)
+                    .reading(MAX_LIST_BYTES));
+            routes.add(route("PUT", path + "/{number}", (exchange, _) -> add(exchange, list), Role.ANALYST)
+                    .reading(MAX_BODY_BYTES));
             routes.add(route("DELETE", path + "/{number}", (exchange, _) -> remove(exchange, list), Role.ANALYST));
         }
         return routes;
     }
 
     private Route route(String method, String template, Call call, Role... roles) {
-        return new Route(
-                method,
-                template,
-                true,
-                Set.of(roles),
-                Set.of(),
-                exchange -> requests.run(exchange, 1, waitMs, () -> {
-                    exchange.reply(call.serve(exchange, exchange.parameters()));
-                    return true;
-                }));
+        Route.Endpoint inTurn = exchange -> requests.run(exchange, 1, waitMs, () -> {
+            exchange.reply(call.serve(exchange, exchange.parameters()));
+            return true;
+        });
+        return Route.of(method, template, inTurn, roles).withOwnQuota();
     }
 
     private Object list(Exchange exchange, Parameters given) {
@@ -136,7 +133,7 @@ final class AlertEndpoints {
 
     private Object edit(Exchange exchange, Parameters given) throws IOException {
         long id = given.alert("id");
-        JsonNode body = body(exchange, MAX_BODY_BYTES);
+        JsonNode body = body(exchange);
         if (body instanceof ObjectNode object && object.path("if_members").isArray()) {
             object.put(
                     "if_members",
@@ -168,7 +165,7 @@ final class AlertEndpoints {
     }
 
     private Object open(Exchange exchange, Parameters given) throws IOException {
-        JsonNode body = body(exchange, MAX_BODY_BYTES);
+        JsonNode body = body(exchange);
         List<Long> members =
                 take(body, "members").stream().map(AlertEndpoints::subscriber).toList();
         Map<String, String> fields = fields(body, "members", "note", "edit_id");
@@ -183,11 +180,11 @@ final class AlertEndpoints {
 
     private Object add(Exchange exchange, ListName list) throws IOException {
         long number = exchange.parameters().subscriber("number");
-        return add(exchange, list, List.of(addition(list, number, body(exchange, MAX_BODY_BYTES))));
+        return add(exchange, list, List.of(addition(list, number, body(exchange))));
     }
 
     private Object addAll(Exchange exchange, ListName list) throws IOException {
-        JsonNode body = body(exchange, MAX_LIST_BYTES);
+        JsonNode body = body(exchange);
         List<JsonNode> entries = take(body, "numbers");
         if (!body.isEmpty() || entries.size() > Alerts.MAX_LISTED) {
             throw Parameters.bad("the body must have only numbers, and at most " + Alerts.MAX_LISTED);
@@ -263,11 +260,8 @@ final class AlertEndpoints {
         }
     }
 
-    private static JsonNode body(Exchange exchange, int maxBytes) throws IOException {
-        byte[] json = exchange.body().readNBytes(maxBytes + 1);
-        if (json.length > maxBytes) {
-            throw new TercetException(ErrorCode.TOO_LARGE, "this body holds at most " + maxBytes + " bytes");
-        }
+    private static JsonNode body(Exchange exchange) throws IOException {
+        byte[] json = exchange.json();
         try {
             return json.length == 0 ? Json.MAPPER.createObjectNode() : Json.MAPPER.readTree(json);
         } catch (IOException e) {
@@ -294,7 +288,7 @@ final class AlertEndpoints {
     }
 
     private static Map<String, String> fields(Exchange exchange, String... known) throws IOException {
-        return fields(body(exchange, MAX_BODY_BYTES), known);
+        return fields(body(exchange), known);
     }
 
     /** Reads a JSON object of strings, in which null stands for the empty string. A misspelt name is refused. */

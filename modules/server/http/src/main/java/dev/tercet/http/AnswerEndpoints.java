@@ -94,7 +94,8 @@ final class AnswerEndpoints {
 
     private Route route(String template, Question question, Role... roles) {
         return Route.get(template, exchange -> exchange.reply(ask(exchange, question)), roles)
-                .taking("consistency", "min_watermark", "timeout_ms", "at");
+                .taking("consistency", "min_watermark", "timeout_ms", "at")
+                .withOwnQuota();
     }
 
     /** Not for analysts, since it would let them round the audit log's daily quota of look-ups. */

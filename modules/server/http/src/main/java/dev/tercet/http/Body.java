@@ -21,6 +21,7 @@ final class Body extends InputStream {
     private final InputStream in;
     private final long timeoutMs;
     private final long startNanos = System.nanoTime();
+    private long limit;
     private long bytes;
     private boolean ended;
     private boolean broken;
@@ -31,6 +32,11 @@ final class Body extends InputStream {
         this.in = Request.asInputStream(request);
         this.timeoutMs = timeoutMs;
         this.ended = request.getLength() <= 0 && !request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+    }
+
+    /** Reads fail with TOO_LARGE beyond so many bytes. The rest of such a body can still be {@link #discard discarded}. */
+    void limitTo(long mostBytes) {
+        limit = mostBytes;
     }
 
     /** A body may take an hour, and its sender may lose the right to send it meanwhile. */
@@ -55,8 +61,12 @@ final class Body extends InputStream {
 
     @Override
     public int read(byte[] into, int offset, int length) {
-        if (Math.max(bytes, announcedBytes()) > MAX_BYTES) {
-            throw giveUp(ErrorCode.TOO_LARGE, "a body holds at most " + MAX_BYTES + " bytes");
+        return read(into, offset, length, limit);
+    }
+
+    private int read(byte[] into, int offset, int length, long most) {
+        if (Math.max(bytes, announcedBytes()) > most) {
+            throw new TercetException(ErrorCode.TOO_LARGE, "this body holds at most " + most + " bytes");
         }
         if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > timeoutMs + bytes / MIN_BYTES_PER_MS) {
             throw giveUp(ErrorCode.BAD_REQUEST, "the body came slower than " + MIN_BYTES_PER_MS + " kB/s");
@@ -91,7 +101,7 @@ final class Body extends InputStream {
         try {
             byte[] waste = new byte[CHUNK_BYTES];
             while (!ended) {
-                read(waste, 0, waste.length);
+                read(waste, 0, waste.length, MAX_BYTES);
             }
             return true;
         } catch (TercetException e) {

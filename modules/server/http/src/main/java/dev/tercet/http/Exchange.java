@@ -4,11 +4,13 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
@@ -21,7 +23,7 @@ import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its reply, on one thread. Writes block, and throw once the client has gone. */
-final class Exchange {
+final class Exchange implements AutoCloseable {
     static final String JSON = "application/json";
     private static final long DAY_S = 86_400;
 
@@ -34,23 +36,29 @@ final class Exchange {
     /** HTTP asks servers to ignore an empty line before a request, which some clients send after a body. */
     private static final int STRAY_LINE_END_BYTES = 16;
 
+    /**
+     * What all requests share.
+     *
+     * @param bodies for those that are parsed whole
+     * @param replies for the answers that clients have yet to read
+     */
+    record Heap(Quota bodies, Quota replies, RepliesToStrangers repliesToStrangers) {}
+
     private final Request request;
     private final Response response;
     private final Body body;
-    private final Quota replies;
-    private final RepliesToStrangers repliesToStrangers;
+    private final Heap heap;
+    private Quota.@Nullable Share parsedBody;
     private Runnable stillAllowed = () -> {};
     private Parameters parameters = new Parameters(Map.of(), new Fields(true));
     private @Nullable Token token;
     private boolean mayBeSaved;
 
-    /** @param replies the heap for the answers that clients have yet to read */
-    Exchange(Request request, Response response, Body body, Quota replies, RepliesToStrangers repliesToStrangers) {
+    Exchange(Request request, Response response, Body body, Heap heap) {
         this.request = request;
         this.response = response;
         this.body = body;
-        this.replies = replies;
-        this.repliesToStrangers = repliesToStrangers;
+        this.heap = heap;
     }
 
     void identify(Token caller) {
@@ -109,8 +117,27 @@ final class Exchange {
         return parameters;
     }
 
+    /** For an endpoint that reserves the heap itself, as it reads. */
     Body body() {
         return body;
+    }
+
+    /** The whole body, with room to parse it until the request ends. Fails with TOO_LARGE or BUFFERS_FULL. */
+    byte[] json() throws IOException {
+        parsedBody = heap.bodies.take(holder(), 0);
+        return JsonBody.read(body, parsedBody::take);
+    }
+
+    /** Callers without a token count as one. */
+    private String holder() {
+        return token == null ? RepliesToStrangers.HOLDER : token.id();
+    }
+
+    @Override
+    public void close() {
+        if (parsedBody != null) {
+            parsedBody.close();
+        }
     }
 
     /** Says whether the outcome of the batch is unknown, if the request fails from now on. */
@@ -160,32 +187,48 @@ final class Exchange {
         response.getHeaders().put(name, value);
     }
 
+    /**
+     * The answer to a question may still be refused here. The reply to a change never is, since the change is made, and
+     * nor is an operator's. Without room for its text, such a reply is written while it is made.
+     */
     void reply(Object json) throws IOException {
-        reply(JSON, Json.write(json));
-    }
-
-    /** The answer to a question may still be refused here. The reply to a change never is, since the change is made. */
-    void reply(String mediaType, byte[] bytes) throws IOException {
         boolean isQuestion = method().equals("GET");
         if (isQuestion) {
             stillAllowed.run();
         }
-        if (!isQuestion || bytes.length < SMALL_REPLY_BYTES || (token != null && token.role() == Role.OPERATOR)) {
+        try (Quota.Share share = heap.replies.take(holder(), 0)) {
+            ReplyText text = new ReplyText(
+                    length -> share.growTo(length < SMALL_REPLY_BYTES ? 0 : HEAP_PER_REPLY_BYTE * length),
+                    share::close);
+            Json.MAPPER.writeValue(text, json);
+            TercetException refusal = text.refusal();
+            if (refusal != null && isQuestion && (token == null || token.role() != Role.OPERATOR)) {
+                throw refusal;
+            }
+            begin(JSON);
+            response.getHeaders().put(HttpHeader.CONTENT_LENGTH, text.length());
+            if (refusal != null) {
+                Json.MAPPER.writeValue(Content.Sink.asOutputStream(response), json);
+                return;
+            }
+            for (Iterator<ByteBuffer> pieces = text.pieces().iterator(); pieces.hasNext(); ) {
+                ByteBuffer piece = pieces.next();
+                Content.Sink.write(response, !pieces.hasNext(), piece);
+            }
+        }
+    }
+
+    /** For a route that needs no token. */
+    void replyToStranger(String mediaType, byte[] bytes) throws IOException {
+        if (bytes.length < SMALL_REPLY_BYTES) {
             send(mediaType, bytes);
             return;
         }
+        EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
+        Runnable cutOff = () -> connection.close(new IOException("the reply was not read in time"));
         long heapBytes = (long) HEAP_PER_REPLY_BYTE * bytes.length;
-        if (token == null) {
-            EndPoint connection =
-                    request.getConnectionMetaData().getConnection().getEndPoint();
-            Runnable cutOff = () -> connection.close(new IOException("the reply was not read in time"));
-            try (RepliesToStrangers.Unread _ = repliesToStrangers.begin(client(), heapBytes, cutOff)) {
-                send(mediaType, bytes);
-            }
-        } else {
-            try (Quota.Share _ = replies.take(token.id(), Math.min(replies.mostForOne(), heapBytes))) {
-                send(mediaType, bytes);
-            }
+        try (RepliesToStrangers.Unread _ = heap.repliesToStrangers.begin(client(), heapBytes, cutOff)) {
+            send(mediaType, bytes);
         }
     }
 

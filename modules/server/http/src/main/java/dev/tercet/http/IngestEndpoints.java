@@ -65,14 +65,17 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST, Role.BACKFILL)
-                        .taking("producer", "sequence", "not_after", "called_at", "backfill", "offsets", "runs"),
+                        .taking("producer", "sequence", "not_after", "called_at", "backfill", "offsets", "runs")
+                        .reading(Body.MAX_BYTES)
+                        .withOwnQuota(),
                 Route.get("/v1/offsets/{topic}", this::offsets, Role.INGEST, Role.BACKFILL),
                 Route.get(
-                        "/v1/batches/{site}/{producer}/{sequence}",
-                        this::lookUp,
-                        Role.INGEST,
-                        Role.BACKFILL,
-                        Role.ANALYST),
+                                "/v1/batches/{site}/{producer}/{sequence}",
+                                this::lookUp,
+                                Role.INGEST,
+                                Role.BACKFILL,
+                                Role.ANALYST)
+                        .withOwnQuota(),
                 Route.get("/v1/batches-after/{stamp}", this::laterBatches),
                 Route.get("/v1/batches-through/{stamp}/{page}", this::savedBatches));
     }

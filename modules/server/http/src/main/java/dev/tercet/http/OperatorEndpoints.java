@@ -45,15 +45,15 @@ final class OperatorEndpoints {
                 Route.get("/v1/cluster", exchange -> exchange.reply(operations.identity()), Role.values()),
                 Route.post("/v1/sites/{site}/retire", this::retire).taking(SEEN),
                 Route.post("/v1/sites/{site}/restore", this::restore).taking(SEEN),
-                Route.post("/v1/replan", this::replan).taking(SEEN),
-                Route.post("/v1/replan/preview", this::preview),
-                Route.post("/v1/triples", this::reassign).taking(SEEN),
+                Route.post("/v1/replan", this::replan).taking(SEEN).reading(MAX_TOPOLOGY_BYTES),
+                Route.post("/v1/replan/preview", this::preview).reading(MAX_TOPOLOGY_BYTES),
+                Route.post("/v1/triples", this::reassign).taking(SEEN).reading(MAX_TOPOLOGY_BYTES),
                 Route.post("/v1/triples/cancel", this::cancelReassignment).taking(SEEN),
                 Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion)
                         .taking(SEEN),
                 Route.get("/v1/upgrade", exchange -> exchange.reply(operations.releases())),
                 Route.post("/v1/upgrade/{format}/finalize", this::raiseFormat),
-                Route.post("/v1/draft-keys/{folder}", this::keepDraftKey),
+                Route.post("/v1/draft-keys/{folder}", this::keepDraftKey).reading(MAX_KEY_BYTES),
                 Route.post("/v1/dispute/end", this::endDispute),
                 Route.post("/v1/sites/{site}/lanes/{lane}/accept-loss", this::acceptLoss),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
@@ -72,7 +72,7 @@ final class OperatorEndpoints {
 
     private void keepDraftKey(Exchange exchange) throws IOException {
         String folder = exchange.parameters().name("folder");
-        String key = keyIn(exchange.body().readNBytes(MAX_KEY_BYTES));
+        String key = keyIn(exchange.json());
         if (!folder.matches("[\\w-]{1,64}") || !key.matches("[0-9a-f]{64}")) {
             throw Parameters.bad("give a folder's name of up to 64 letters, and JSON with a key of 64 hex digits");
         }
@@ -89,7 +89,7 @@ final class OperatorEndpoints {
     }
 
     private void metrics(Exchange exchange) throws IOException {
-        exchange.reply(Metrics.MEDIA_TYPE, gate.beforeSignIn(exchange, metrics::scrape));
+        exchange.replyToStranger(Metrics.MEDIA_TYPE, gate.beforeSignIn(exchange, metrics::scrape));
     }
 
     private void retire(Exchange exchange) throws IOException {
@@ -107,10 +107,7 @@ final class OperatorEndpoints {
     }
 
     private void replan(Exchange exchange) throws IOException {
-        byte[] json = exchange.body().readNBytes(MAX_TOPOLOGY_BYTES + 1);
-        if (json.length > MAX_TOPOLOGY_BYTES) {
-            throw new TercetException(ErrorCode.TOO_LARGE, "a topology holds at most " + MAX_TOPOLOGY_BYTES + " bytes");
-        }
+        byte[] json = exchange.json();
         Topology topology = json.length == 0 ? null : TopologyFile.parse(json);
         note(exchange, "replan", topology == null ? "the present topology" : "a new topology");
         exchange.reply(Map.of("moves", orders(exchange).replan(topology)));
@@ -122,7 +119,7 @@ final class OperatorEndpoints {
                 boolean keepsTriples,
                 boolean cancels,
                 @Nullable Map<String, String> owners) {}
-        byte[] json = exchange.body().readNBytes(MAX_TOPOLOGY_BYTES);
+        byte[] json = exchange.json();
         Request asked;
         try {
             asked = json.length == 0
@@ -140,7 +137,7 @@ final class OperatorEndpoints {
     }
 
     private void reassign(Exchange exchange) throws IOException {
-        Map<String, String> owners = ownersIn(exchange.body().readNBytes(MAX_TOPOLOGY_BYTES));
+        Map<String, String> owners = ownersIn(exchange.json());
         note(exchange, "reassign", owners.isEmpty() ? "the triples" : owners.size() + " triples");
         exchange.reply(Map.of("moves", orders(exchange).reassign(owners)));
     }
@@ -197,7 +194,7 @@ final class OperatorEndpoints {
 
     private static void openApi(Exchange exchange) throws IOException {
         try (InputStream in = OperatorEndpoints.class.getResourceAsStream("openapi.json")) {
-            exchange.reply(Exchange.JSON, in.readAllBytes());
+            exchange.replyToStranger(Exchange.JSON, in.readAllBytes());
         }
     }
 

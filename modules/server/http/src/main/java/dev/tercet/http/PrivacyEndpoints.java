@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Erasure and retention. It is for operators, but a producer may ask when the last erasure was. */
 record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
@@ -21,12 +20,9 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
 
     List<Route> routes() {
         return List.of(
-                new Route(
+                Route.of(
                         "DELETE",
                         SUBSCRIBER,
-                        true,
-                        Set.of(),
-                        Set.of(),
                         exchange ->
                                 erase(exchange, List.of(exchange.parameters().subscriber("number")))),
                 Route.post(
@@ -43,13 +39,7 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
                 Route.post(RETENTION + "/accept-leap", this::acceptLeap),
                 Route.get(RETENTION + "/estimate", exchange -> exchange.reply(privacy.estimate(seconds(exchange))))
                         .taking(SECONDS),
-                new Route(
-                        "PUT",
-                        RETENTION,
-                        true,
-                        Set.of(),
-                        Set.of(SECONDS, "confirm", OperatorEndpoints.SEEN),
-                        this::setRetention));
+                Route.of("PUT", RETENTION, this::setRetention).taking(SECONDS, "confirm", OperatorEndpoints.SEEN));
     }
 
     /** Such a request has an outcome, like a batch. */

@@ -30,14 +30,22 @@ final class Quota {
 
         /** Fails with BUFFERS_FULL. */
         void take(long amount) {
-            change(holder, amount);
-            held += amount;
+            if (amount != 0) {
+                change(holder, amount);
+                held += amount;
+            }
+        }
+
+        /** Holds this much in all, or the holder's whole half if that is less. Fails with BUFFERS_FULL. */
+        void growTo(long amount) {
+            if (amount > held) {
+                take(Math.max(0, Math.min(amount, mostForOne()) - held));
+            }
         }
 
         @Override
         public void close() {
-            change(holder, -held);
-            held = 0;
+            take(-held);
         }
     }
 

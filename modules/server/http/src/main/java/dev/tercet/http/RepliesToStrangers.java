@@ -12,6 +12,9 @@ import java.util.SequencedSet;
  * <p>When the share is full, the oldest reply is cut off. A monitor reads its scrape at once, so it always gets room.
  */
 final class RepliesToStrangers {
+    /** All of them are this one holder of a quota. */
+    static final String HOLDER = "anonymous";
+
     private final Quota replies;
     private final Quota byAddress;
     private final SequencedSet<Unread> unread = new LinkedHashSet<>();
@@ -62,7 +65,7 @@ final class RepliesToStrangers {
             dropped.add(unread.getFirst());
             dropped.getLast().close();
         }
-        reply.shares.add(replies.take("anonymous", reply.bytes));
+        reply.shares.add(replies.take(HOLDER, reply.bytes));
         reply.shares.add(byAddress.take(address, reply.bytes));
         unread.add(reply);
         unreadBytes += reply.bytes;

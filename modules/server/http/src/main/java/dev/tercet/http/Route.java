@@ -14,6 +14,8 @@ import java.util.TreeSet;
  * @param template a path in which {@code {name}} stands for one segment
  * @param roles those who may call besides operators
  * @param parameters the names that its query may hold; any other is refused
+ * @param maxBodyBytes the endpoint can read no more of a body than this, which is nothing unless the route says so
+ * @param hasOwnQuota unless it has, the {@link Router} lets each token run only a few of these requests at a time
  */
 record Route(
         String method,
@@ -21,28 +23,49 @@ record Route(
         boolean needsToken,
         Set<Role> roles,
         Set<String> parameters,
+        long maxBodyBytes,
+        boolean hasOwnQuota,
         Endpoint endpoint) {
     interface Endpoint {
         void serve(Exchange exchange) throws IOException;
     }
 
+    /** It may hold no more than its connection's share of the heap, unless it does so {@link Gate#beforeSignIn within a quota}. */
+    static Route open(String method, String template, Endpoint endpoint) {
+        return new Route(method, template, false, Set.of(), Set.of(), 0, true, endpoint);
+    }
+
     static Route open(String template, Endpoint endpoint) {
-        return new Route("GET", template, false, Set.of(), Set.of(), endpoint);
+        return open("GET", template, endpoint);
+    }
+
+    static Route of(String method, String template, Endpoint endpoint, Role... roles) {
+        return new Route(method, template, true, Set.of(roles), Set.of(), 0, false, endpoint);
     }
 
     static Route get(String template, Endpoint endpoint, Role... roles) {
-        return new Route("GET", template, true, Set.of(roles), Set.of(), endpoint);
+        return of("GET", template, endpoint, roles);
     }
 
     static Route post(String template, Endpoint endpoint, Role... roles) {
-        return new Route("POST", template, true, Set.of(roles), Set.of(), endpoint);
+        return of("POST", template, endpoint, roles);
     }
 
     /** The same route, with more query parameters. */
     Route taking(String... names) {
         Set<String> all = new TreeSet<>(parameters);
         all.addAll(List.of(names));
-        return new Route(method, template, needsToken, roles, all, endpoint);
+        return new Route(method, template, needsToken, roles, all, maxBodyBytes, hasOwnQuota, endpoint);
+    }
+
+    /** The same route, with a body of up to so many bytes. */
+    Route reading(long bytes) {
+        return new Route(method, template, needsToken, roles, parameters, bytes, hasOwnQuota, endpoint);
+    }
+
+    /** For an endpoint that takes a {@link Quota} itself, because one token may have many such requests under way. */
+    Route withOwnQuota() {
+        return new Route(method, template, needsToken, roles, parameters, maxBodyBytes, true, endpoint);
     }
 
     /** Each request is held against every route, so this allocates nothing. */

@@ -6,6 +6,7 @@ import dev.tercet.platform.HeapBudget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpFields;
@@ -23,14 +24,19 @@ final class Router extends Handler.Abstract {
             .asImmutable();
     private static final Route FILES = Route.open("/*", ConsoleFiles::serve);
 
+    /** An analyst's token runs so many requests of one route at a time, unless the route has a quota of its own. */
+    private static final int TURNS_PER_ANALYST = 4;
+
     private final List<Route> routes;
     private final Gate gate;
     private final AuditCounts audit;
     private final Metrics metrics;
     private final Connections connections;
     private final Limits limits;
-    private final Quota replies;
-    private final RepliesToStrangers repliesToStrangers;
+    private final Exchange.Heap heap;
+
+    /** Each route has its own, so that requests which wait for a quorum do not hold up those for the status. */
+    private final IdentityHashMap<Route, TurnQuota> turns = new IdentityHashMap<>();
 
     Router(List<Route> routes, Gate gate, AuditCounts audit, Metrics metrics, Connections connections, Limits limits) {
         this.routes = routes;
@@ -39,8 +45,16 @@ final class Router extends Handler.Abstract {
         this.metrics = metrics;
         this.connections = connections;
         this.limits = limits;
-        this.replies = metrics.quota("replies", limits.replyBytes(), HeapBudget.Use.ANSWERS);
-        this.repliesToStrangers = new RepliesToStrangers(replies);
+        Quota replies = metrics.quota("replies", limits.replyBytes(), HeapBudget.Use.ANSWERS);
+        this.heap = new Exchange.Heap(
+                metrics.quota("bodies", limits.replyBytes(), HeapBudget.Use.ANSWERS),
+                replies,
+                new RepliesToStrangers(replies));
+        Quota others = metrics.quota("other requests", limits.connections());
+        routes.stream()
+                .filter(route -> !route.hasOwnQuota())
+                .forEach(route ->
+                        turns.put(route, new TurnQuota("requests for " + route.template(), others, TURNS_PER_ANALYST)));
     }
 
     @Override
@@ -50,13 +64,15 @@ final class Router extends Handler.Abstract {
         request.addIdleTimeoutListener(_ -> false);
         response.getHeaders().add(SAFE_HEADERS);
         Body body = new Body(request, limits.timeoutMs());
-        Exchange exchange = new Exchange(request, response, body, replies, repliesToStrangers);
+        Exchange exchange = new Exchange(request, response, body, heap);
         String[] segments = exchange.path().split("/", -1);
         Route route = routes.stream()
                 .filter(candidate -> candidate.matches(segments))
                 .max(Comparator.comparing(candidate -> candidate.method().equals(exchange.method())))
                 .orElse(FILES);
-        try (Connections.Client client = connections.begin(request)) {
+        body.limitTo(route.maxBodyBytes());
+        try (exchange;
+                Connections.Client client = connections.begin(request)) {
             serve(route, segments, exchange, client);
             body.release();
         } catch (IOException clientGone) {
@@ -107,9 +123,21 @@ final class Router extends Handler.Abstract {
             if (route != FILES) {
                 exchange.parameters().requireOnly(route.parameters());
             }
-            route.endpoint().serve(exchange);
+            serveInTurn(route, exchange);
         } catch (RuntimeException e) {
             fail(route, exchange, Problem.of(e));
+        }
+    }
+
+    private void serveInTurn(Route route, Exchange exchange) throws IOException {
+        TurnQuota quota = turns.get(route);
+        if (quota == null) {
+            route.endpoint().serve(exchange);
+        } else {
+            quota.run(exchange, 1, limits.timeoutMs(), () -> {
+                route.endpoint().serve(exchange);
+                return true;
+            });
         }
     }
 

@@ -25,12 +25,12 @@ record SignInEndpoint(Gate gate) {
             IdentityProvider.@Nullable Session session) {}
 
     Route route() {
-        return new Route("POST", "/v1/sign-in", false, Set.of(), Set.of(), this::serve);
+        return Route.open("POST", "/v1/sign-in", this::serve).reading(MAX_BYTES);
     }
 
     private void serve(Exchange exchange) throws IOException {
         IdentityProvider provider = gate.provider();
-        byte[] json = provider == null ? new byte[0] : exchange.body().readNBytes(MAX_BYTES);
+        byte[] json = provider == null ? new byte[0] : exchange.json();
         exchange.reply(
                 provider == null || json.length == 0
                         ? new Reply(provider != null, null, null)

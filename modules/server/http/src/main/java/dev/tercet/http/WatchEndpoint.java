@@ -57,7 +57,8 @@ final class WatchEndpoint implements AutoCloseable {
 
     Route route() {
         return Route.get("/v1/watch", this::watch, Role.ANALYST, Role.SERVICE)
-                .taking("numbers", "consistency", "min_watermark", "timeout_ms");
+                .taking("numbers", "consistency", "min_watermark", "timeout_ms")
+                .withOwnQuota();
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class FakePrivacy implements Privacy {
     final List<Long> erased = new CopyOnWriteArrayList<>();
     volatile @Nullable TercetException failure;
+    volatile Runnable whileListing = () -> {};
 
     @Override
     public Receipt erase(List<Long> numbers) {
@@ -23,6 +24,7 @@ final class FakePrivacy implements Privacy {
 
     @Override
     public OrderPage erasures(long since, @Nullable String cursor) {
+        whileListing.run();
         return new OrderPage("5a17", true, List.of(new Order(700, 700, List.of(Privacy.fingerprint("5a17", 7)))), "1");
     }
 
