@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -23,6 +24,9 @@ final class Together {
         /** The most edges that it has taken into any one pass. */
         int largestPass;
 
+        /** Is shown every message that it sends. */
+        Consumer<byte[]> witness = _ -> {};
+
         private Member(int index) {
             this.index = index;
         }
@@ -39,6 +43,7 @@ final class Together {
         @Override
         public List<byte[]> swap(List<byte[]> messages) {
             rounds++;
+            messages.forEach(witness);
             sent.set(index, messages);
             awaitOthers();
             List<byte[]> received = IntStream.range(0, sent.length())
