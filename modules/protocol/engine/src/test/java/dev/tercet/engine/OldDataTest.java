@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldDataTest {
     /** Each edge leaves at a second that follows from its age, so the counts check all ages.  */
     @ParameterizedTest
-    @ValueSource(ints = {5, 8, 9, 10})
+    @ValueSource(ints = {5, 8, 9, 10, 11})
     void itAnswersAsTheOldReleaseWouldHaveUntilTheLastEdgeHasExpired(int format) throws IOException {
         OldData.Recording old = read(format);
         assertThat(old.future().edges()).hasSizeGreaterThan(400);
@@ -48,7 +48,7 @@ class OldDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = 10)
+    @ValueSource(ints = {10, 11})
     void datesErasuresTokensAndListsAreKeptBeforeAndAfterTheUpgradeIsFinalized(int format) throws IOException {
         OldData.Recording old = read(format);
         assertThat(old.kept()).allSatisfy((_, lines) -> assertThat(lines).isNotEmpty());
@@ -66,7 +66,7 @@ class OldDataTest {
 
     /** A newer format may give an edge another second to leave in, so only the first and the last counts are compared. */
     @ParameterizedTest
-    @ValueSource(ints = {5, 8, 9, 10})
+    @ValueSource(ints = {5, 8, 9, 10, 11})
     void oldEdgesStillExpireOnceTheUpgradeIsFinalized(int format) throws IOException {
         OldData.Recording old = read(format);
         try (OldData cluster = new OldData(6)) {

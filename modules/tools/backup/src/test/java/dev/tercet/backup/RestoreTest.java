@@ -305,7 +305,7 @@ class RestoreTest {
 
     /** Earlier releases took these backups, as bin/record-old-backup does, and listed the ages and any dates. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 5, 8, 9, 10})
+    @ValueSource(ints = {3, 5, 8, 9, 10, 11})
     void theBackupOfAnEarlierReleaseHasItsCountsAndAges(int format) throws IOException {
         Path old = Path.of("src/test/resources/old-backups/format-" + format);
         Map<List<Long>, Long> dates = new HashMap<>();
@@ -322,11 +322,15 @@ class RestoreTest {
         EdgeCode code = backup.manifest().edgeCode();
         long grainMillis = 2_000 * backup.manifest().retentionS() / 256;
 
-        Model.readEdges(
-                backup,
-                (first, second) -> assertThat(code.lastSeen(second)
-                                - ages.get(List.of(code.smaller(first), code.larger(first, second))))
-                        .isBetween(0L, grainMillis));
+        Timetable.Periods latest = code.latest();
+        Model.readEdges(backup, (first, second) -> {
+            long smaller = code.smaller(first);
+            long larger = code.larger(first, second);
+            // With a timetable, an age names a period.
+            assertThat(latest.endOf(smaller, larger, code.lastSeen(second))
+                            - latest.endOf(smaller, larger, ages.get(List.of(smaller, larger))))
+                    .isBetween(0L, code.timetable() == null ? grainMillis : 0);
+        });
         Model.readEdges(
                 backup,
                 (first, second) -> assertThat(Dates.stampOf(code.date(second)))
@@ -343,7 +347,7 @@ class RestoreTest {
 
     /** That release's own answers are stored beside its backup. */
     @ParameterizedTest
-    @ValueSource(ints = 10)
+    @ValueSource(ints = {10, 11})
     void theBackupOfAnEarlierReleaseHasItsAlertAndWatchList(int format) throws IOException {
         Path old = Path.of("src/test/resources/old-backups/format-" + format);
         Alerts.Details saved = Json.read(Files.readAllBytes(old.resolve("alert.json")), Alerts.Details.class);

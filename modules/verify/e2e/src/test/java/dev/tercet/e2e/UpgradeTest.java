@@ -34,7 +34,7 @@ class UpgradeTest {
     private static final Clique CLIQUE = new Clique(60);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    private static final String LAST_RELEASE = "3cb1708c62e00e0e0f8b102788c967f1541d5f83";
+    private static final String LAST_RELEASE = "025c0780661faf1a32556ea321e8728b3a19b4f7";
 
     /** This and the next are launchers, or null for the build under test. */
     private String from = System.getProperty("tercet.upgrade.from");
