@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tercet</groupId>
   <artifactId>tercet</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>An exact, continuously updated triangle count over edges that arrive at distant sites</description>
 

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tercet</groupId>
   <artifactId>tercet-experiments</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Benchmarks and rejected designs. They build on the product, which knows nothing of them.</description>
 

@@ -30,7 +30,7 @@ spec:
                 matchLabels: {app: tercet}
       containers:
         - name: node
-          image: registry.example.com/tercet:0.3.0
+          image: registry.example.com/tercet:0.4.0
           args: [node, "--name=$(NODE)", --listen-all, --config=/config/cluster.json, --secrets=/secrets, --data=/var/lib/tercet/data]
           env:
             - name: NODE

@@ -11,7 +11,7 @@ public final class Build {
      * The newest format that this build knows. Raise it with each change that an older build would misread, and say so in
      * CHANGELOG.md. A node writes and sends only what the cluster's own format allows (docs/dev/formats.md).
      */
-    public static final int FORMAT = 11;
+    public static final int FORMAT = 12;
 
     /** This build can still write this format, and so run beside that format's builds, and be taken back to them. */
     public static final int OLDEST_LIVE_FORMAT = 9;

@@ -43,7 +43,7 @@ class DocumentFormatTest {
                         new ClusterRecord.Pending(List.of(move), List.of("a-2"), List.of("b-2"), List.of()))
                 .revoking(List.of(new Revocation("id", null), new Revocation("nils", 5L)));
         assertFormat(record, """
-                {"format":11,"version":2,"seed":42,"first_epoch":0,
+                {"format":12,"version":2,"seed":42,"first_epoch":0,
                  "topology":{
                    "sites":[
                      {"name":"a","prefix":"1","subscribers":1000000,"records_per_s":10000,
@@ -61,7 +61,7 @@ class DocumentFormatTest {
                             "leaving":["a-2"],"given_up":["b-2"]},
                  "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}],
                 "rules":[{"number":0,"retention":{"eras":[]},
-                "assignment":{"owners":[0,0,1,1],"held":[3,6],"stale":[0,0],"settled_at":0},"sites":2,"format":11}],
+                "assignment":{"owners":[0,0,1,1],"held":[3,6],"stale":[0,0],"settled_at":0},"sites":2,"format":12}],
                 "territory":{"seats":[0,1]}}""");
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.model.Build;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -31,8 +32,11 @@ enum Family {
     /** T must stay fresh through a second fault that comes before the cluster is whole again. */
     RETURNS(14_000_000, 32, 1);
 
-    /** From this far into a family's range, its seeds also raise the format. */
+    /** From this far into a family's range, its seeds also raise the format, from the one before the last release's. */
     private static final long FIRST_UPGRADE = 900_000;
+
+    /** From this far, they raise it from the last release's. */
+    private static final long FIRST_SHORT_UPGRADE = 950_000;
 
     private final long firstSeed;
     private final int defaultSeeds;
@@ -59,11 +63,20 @@ enum Family {
             case SLOW_MOVES -> 0;
             default -> 2;
         };
-        return LongStream.iterate(firstSeed + FIRST_UPGRADE, seed -> seed + 1).limit(quick ? count / 16 : count);
+        int taken = quick ? count / 16 : count;
+        return LongStream.concat(
+                        LongStream.range(FIRST_UPGRADE, FIRST_UPGRADE + taken),
+                        LongStream.range(FIRST_SHORT_UPGRADE, FIRST_SHORT_UPGRADE + taken / 2))
+                .map(offset -> firstSeed + offset);
     }
 
     static boolean upgrades(long seed) {
         return seed - of(seed).firstSeed >= FIRST_UPGRADE;
+    }
+
+    /** The format in which a seed that {@link #upgrades} founds its cluster. */
+    static int firstFormat(long seed) {
+        return Build.FORMAT - (seed - of(seed).firstSeed >= FIRST_SHORT_UPGRADE ? 1 : 2);
     }
 
     static Family of(long seed) {

@@ -66,7 +66,8 @@ final class Simulation {
                     world,
                     scenario,
                     scenario.upgrades()
-                            ? platform -> plantedBug.apply(UpgradeOperator.foundingInTheFirstFormat(platform))
+                            ? platform -> plantedBug.apply(
+                                    UpgradeOperator.foundingIn(Family.firstFormat(scenario.seed()), platform))
                             : plantedBug));
             History history = simulation.history;
             List<Violation> violations = Stream.concat(

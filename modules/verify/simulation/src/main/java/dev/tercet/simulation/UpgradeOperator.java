@@ -5,18 +5,18 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.Build;
 import dev.tercet.model.Json;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finalizes the newest format during one of the acts, in a cluster that was founded in the format before it. Every node
+ * Finalizes the newest format during one of the acts, in a cluster that was founded in an earlier one. Every node
  * runs this build, as they do once the last of them has been replaced.
  */
 final class UpgradeOperator {
     static final String PROMISE = "finalizes a newer format";
-    static final int FIRST_FORMAT = Build.FORMAT - 1;
 
     /** An act's first fault comes within 3 s, and a format's rules hold some 10 s after the order. */
     private static final List<Long> MAX_DELAYS_MILLIS = List.of(3_000L, 3_000L, 10_000L, 40_000L);
@@ -34,8 +34,8 @@ final class UpgradeOperator {
         this.actNumber = cluster.random.nextInt(cluster.scenario.acts().size());
     }
 
-    /** Whichever node founds the cluster then writes the record that the last release would have written. */
-    static Platform foundingInTheFirstFormat(Platform platform) {
+    /** Whichever node founds the cluster then writes the record that the release of that format would have written. */
+    static Platform foundingIn(int format, Platform platform) {
         Registry registry = platform.registry();
         return new Platform(
                 platform.scheduler(),
@@ -50,7 +50,7 @@ final class UpgradeOperator {
                     @Override
                     public CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion) {
                         boolean founds = key.equals(ClusterRecord.KEY) && expectedVersion == ABSENT;
-                        return registry.write(key, founds ? inTheFirstFormat(bytes) : bytes, expectedVersion);
+                        return registry.write(key, founds ? inFormat(format, bytes) : bytes, expectedVersion);
                     }
                 },
                 platform.ledgers(),
@@ -63,11 +63,13 @@ final class UpgradeOperator {
                 platform.counters());
     }
 
-    private static byte[] inTheFirstFormat(byte[] bytes) {
+    private static byte[] inFormat(int format, byte[] bytes) {
         ObjectNode record = Json.MAPPER.valueToTree(Json.read(bytes, ClusterRecord.class));
-        record.withObject("/rules/0").put("format", FIRST_FORMAT);
-        record.at("/rules/0/retention/eras").forEach(era -> ((ObjectNode) era).remove("staggered"));
-        return Json.write(record.put("format", FIRST_FORMAT));
+        record.withObject("/rules/0").put("format", format);
+        if (format < RetentionPolicy.STAGGERED_FORMAT) {
+            record.at("/rules/0/retention/eras").forEach(era -> ((ObjectNode) era).remove("staggered"));
+        }
+        return Json.write(record.put("format", format));
     }
 
     /** The order is refused while a node is away, so it is repeated, and often gets through between two faults. */
@@ -75,7 +77,7 @@ final class UpgradeOperator {
         if (number != actNumber) {
             return;
         }
-        require(FIRST_FORMAT);
+        require(Family.firstFormat(cluster.scenario.seed()));
         cluster.world.scope().spawn("upgrade operator", () -> {
             cluster.sleep(cluster.random.nextLong(cluster.pick(MAX_DELAYS_MILLIS)));
             while (!finalizeAt(cluster.pick(cluster.world.machines()))) {
