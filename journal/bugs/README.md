@@ -554,7 +554,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Status, local clusters and the tests
 
-- [A node can hang for good as it starts](start-up-deadlock-of-carriers.md) (**open**)
+- [A node could hang for good as it started](start-up-deadlock-of-carriers.md)
 - [The simulation blamed the cluster for two things that it did itself](two-wrong-judges-of-the-simulation.md)
 - [`tercet plan` overstated how long the machines last](plan-overstated-how-long-machines-last.md)
 - [A node that started under load could hang for good](deadlock-while-starting.md)

@@ -128,7 +128,7 @@ final class Detours implements AutoCloseable {
     private void open(long id, List<String> path, @Nullable Port dials, Pipe.LocalEnd end) {
         Pipe pipe = new Pipe((number, bytes) -> send(new Piece(path, id, number, dials, bytes)));
         pipes.put(id, pipe);
-        Thread.ofVirtual().name("pipe").start(() -> {
+        Thread.ofPlatform().daemon().name("pipe").start(() -> {
             pipe.run(end);
             pipes.remove(id);
             dialled.remove(id);

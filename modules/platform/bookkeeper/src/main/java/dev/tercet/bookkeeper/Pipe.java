@@ -48,7 +48,7 @@ final class Pipe {
         int sent = 0;
         try (Socket local = end.open(this)) {
             attach(local);
-            Thread.ofVirtual().name("pipe").start(() -> deliverTo(local));
+            Thread.ofPlatform().daemon().name("pipe").start(() -> deliverTo(local));
             Semaphore window = new Semaphore(PIECES_IN_FLIGHT);
             byte[] buffer = new byte[PIECE_BYTES];
             for (int length; (length = local.getInputStream().read(buffer)) > 0; ) {

@@ -91,7 +91,7 @@ final class VoterPeer extends QuorumPeer {
                 && getZabState() == ZabState.DISCOVERY
                 && detours.doubts(getCurrentVote().getId(), joining.elapsed())) {
             // Closing a TLS socket to a silent peer blocks.
-            Thread.ofVirtual().name("hang-up").start(() -> IOUtils.closeStream(socket));
+            Thread.ofPlatform().daemon().name("hang-up").start(() -> IOUtils.closeStream(socket));
         }
     }
 

@@ -54,7 +54,7 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     private final RandomGenerator random = new Random();
     private final LongSupplier clockOffsetMillis;
     private final Runnable halt;
-    private long turnTakenMillis;
+    private volatile long turnTakenMillis;
     private long quietUntilMillis = Long.MIN_VALUE;
 
     /** @param clockOffsetMillis added to the wall clock, so that fault tests can make it wrong */
@@ -65,6 +65,7 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     HostScheduler(LongSupplier clockOffsetMillis, Runnable halt) {
         this.clockOffsetMillis = clockOffsetMillis;
         this.halt = halt;
+        Carriers.watch();
     }
 
     /**
@@ -89,6 +90,11 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     @Override
     public long turnMillis() {
         return turn.isHeldByCurrentThread() ? turnTakenMillis : monotonicMillis();
+    }
+
+    /** When any task last took the turn. */
+    long lastTurnMillis() {
+        return turnTakenMillis;
     }
 
     /** On Linux, {@link System#nanoTime} counts from the machine's start. */
@@ -228,9 +234,12 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public Cancelled halt(String reason) {
+        // Whatever has gone wrong may block the log too.
+        Future<?> unlogged = alarms.set(halt, TimeUnit.SECONDS.toMillis(CLOSE_SECONDS), true);
         try {
             LOG.error("Halting: {}", reason);
         } finally {
+            unlogged.cancel(false);
             halt.run();
         }
         return new Cancelled();

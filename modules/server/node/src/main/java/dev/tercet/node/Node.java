@@ -10,6 +10,7 @@ import dev.tercet.jvm.DirectMemoryWatch;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.jvm.PageCache;
 import dev.tercet.jvm.StallWatch;
+import dev.tercet.jvm.TurnWatch;
 import dev.tercet.jvm.calls.HostNetwork;
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Build;
@@ -169,6 +170,7 @@ public final class Node {
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());
                 HostScheduler scheduler = new HostScheduler(offset);
                 DirectMemoryWatch _ = DirectMemoryWatch.start(scheduler::halt);
+                TurnWatch _ = TurnWatch.start(scheduler);
                 StallWatch _ = StallWatch.start(options.data(), server::stalled);
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 HostNetwork network = HostNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
