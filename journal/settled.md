@@ -38,7 +38,7 @@ An *active* edge is repeated, and has the age that this traffic would have left.
 So the stamp at which any edge arrives or departs is a function of its name, the batches' stamps and the published timetable. `SettledCounts` goes through the edges that change, on all cores, and each finds its own triangles in the base.
 It keeps no graph, and shares no code with the counting. `SettledTest` compares it with a naive graph at every stamp, and `PreloadTest` with real nodes.
 
-**What it does not do.** No edge is renewed just before it would leave, and no new edge is called again. Surges and erasures are not checked. The silent and the coming edges last for one period, which is five records for each edge of the graph. After that the load only repeats.
+**What it does not do.** No edge is renewed just before it would leave, and no new edge is called again. Surges are not checked. The silent and the coming edges last for one period, which is five records for each edge of the graph. After that the load only repeats.
 Subscribers' totals at the founding come from the same formula as the check's, so a run shows that their *changes* are right. Only the test shows that the formula matches the rows.
 
 ## Deltas that have long been filling

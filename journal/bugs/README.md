@@ -554,6 +554,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Status, local clusters and the tests
 
+- [`tercet verify` said WRONG about a run that it had not checked](verify-said-wrong-without-checking.md)
 - [A node could hang for good as it started](start-up-deadlock-of-carriers.md)
 - [The simulation blamed the cluster for two things that it did itself](two-wrong-judges-of-the-simulation.md)
 - [`tercet plan` overstated how long the machines last](plan-overstated-how-long-machines-last.md)

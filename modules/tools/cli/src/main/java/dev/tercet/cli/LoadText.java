@@ -132,11 +132,18 @@ final class LoadText {
         }
         lines.add("%s: %s counts checked, %s not (%s)"
                 .formatted(
-                        verdict.ok() ? "Right" : "WRONG, with " + Words.number(verdict.problemCount()) + " problems",
+                        headline(verdict),
                         Words.number(verdict.checked()),
                         Words.number(verdict.unchecked()),
                         String.join("; ", verdict.methods())));
         return String.join("\n", lines);
+    }
+
+    private static String headline(Verdict verdict) {
+        if (verdict.breaksAPromise()) {
+            return "WRONG, with " + Words.number(verdict.problemCount()) + " problems";
+        }
+        return verdict.ok() ? "Right" : verdict.checked() == 0 ? "NOT CHECKED" : "CHECKED ONLY IN PART";
     }
 
     static String percent(double share) {

@@ -66,7 +66,12 @@ final class Departures {
     /** The first stamp without the edge, if this is its last record's. */
     long end(long a, long b, long stamp) {
         long expiry = expiry(Math.min(a, b), Math.max(a, b), stamp / epochMs);
-        return erasures.isEmpty() ? expiry : Math.min(expiry, Math.min(erasure(a, b, stamp), erasure(b, a, stamp)));
+        return erasures.isEmpty() ? expiry : Math.min(expiry, endByErasure(a, b, stamp));
+    }
+
+    /** The same, were it not for retention. */
+    long endByErasure(long a, long b, long stamp) {
+        return Math.min(erasure(a, b, stamp), erasure(b, a, stamp));
     }
 
     /** The stamp after which a subscriber's closings count in a surge: the window's start, unless it was erased since. */
@@ -77,8 +82,11 @@ final class Departures {
                 .reduce(since, Math::max);
     }
 
-    /** The same for an edge that was already overdue when the cluster was founded on it, and has had no record since. */
+    /** The first stamp without an edge that was already overdue when the cluster was founded on it, and has had no record since. */
     long endOfOverdue(long a, long b) {
+        if (eras.isEmpty()) {
+            return NEVER;
+        }
         Era first = eras.getFirst();
         return expiry(Math.min(a, b), Math.max(a, b), first.from, first.from - 1 - first.window);
     }

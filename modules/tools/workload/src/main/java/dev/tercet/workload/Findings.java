@@ -28,6 +28,11 @@ final class Findings {
         }
     }
 
+    /** Something that could not be checked. */
+    void gap(String text) {
+        problem(Verdict.GAP + text);
+    }
+
     synchronized void compare(long number, long watermark, Workload.Totals truth, long triangles, long edges) {
         checked++;
         if (truth.triangles() != triangles || truth.edges() != edges) {
@@ -59,7 +64,7 @@ final class Findings {
 
     synchronized Verdict verdict(@Nullable GraphShape shape, @Nullable RingScore rings) {
         if (checked == 0) {
-            problem("liveness: there was no answer to check");
+            gap("there was no answer to check");
         }
         return new Verdict(
                 problemCount == 0,

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +127,7 @@ public final class HistoryCheck {
         for (History history : histories) {
             history.problems().forEach(findings::problem);
             if (history.end() == null) {
-                findings.problem("history: a driver did not finish, so batches may be missing");
+                findings.gap("a driver did not finish, so batches may be missing");
             }
             HighWater here = new HighWater(history.answered());
             history.answered().forEach(answer -> {
@@ -207,25 +206,31 @@ public final class HistoryCheck {
     /** The graph was never sent, so the counts come from its base and the edges that changed. Surges are not checked. */
     private void checkSettled(Settled settled) {
         findings.used("the graph and the watched subscribers, from the base of a lift");
-        LongSummaryStatistics stamps =
-                answers.stream().mapToLong(Answer::watermark).summaryStatistics();
-        if (answers.isEmpty() || !canFollowSettled(stamps.getMax())) {
+        long until = followsSettledUntil();
+        LongSummaryStatistics stamps = answers.stream()
+                .mapToLong(Answer::watermark)
+                .filter(stamp -> stamp < until)
+                .summaryStatistics();
+        if (answers.stream().anyMatch(answer -> answer.watermark() >= until)) {
+            findings.gap(
+                    "settled can be checked only before stamp %d, when retention changes or reaches its active edges"
+                            .formatted(until));
+        }
+        if (stamps.getCount() == 0) {
             return;
         }
-        Departures departures = null;
         if (forgetting != null) {
             findings.used("with departures");
-            departures = new Departures(forgetting, LongStream.empty());
         }
         SettledCounts truth = new SettledCounts(
                 settled,
                 batches().filter(Batch::isSaved).toList(),
-                departures,
-                answers.stream().mapToLong(Answer::watermark));
+                forgetting,
+                answers.stream().mapToLong(Answer::watermark).filter(stamp -> stamp < until));
         findings.found(truth.turnover(stamps.getMin(), stamps.getMax()));
         for (Answer answer : answers) {
             for (Row row : answer.rows()) {
-                if (answer.kind() == History.Kind.COUNTS) {
+                if (answer.kind() == History.Kind.COUNTS && answer.watermark() < until) {
                     long number = row.subscriber();
                     long stamp = answer.watermark();
                     findings.compare(number, stamp, truth.at(number, stamp), row.triangles(), row.edges());
@@ -236,25 +241,20 @@ public final class HistoryCheck {
         }
     }
 
-    /** Only the silent edges may have departed. */
-    private boolean canFollowSettled(long lastStamp) {
-        if (forgetting == null) {
-            return true;
+    /** Before this stamp, only the silent edges can have expired. */
+    private long followsSettledUntil() {
+        if (forgetting == null || forgetting.retention().eras().isEmpty()) {
+            return Long.MAX_VALUE;
         }
         List<RetentionPolicy.Era> eras = forgetting.retention().eras();
-        if (!forgetting.erasures().isEmpty()
-                || eras.stream().map(RetentionPolicy.Era::seconds).distinct().count() > 1) {
-            findings.problem("history: settled cannot be checked after an erasure, or a change of retention");
-            return false;
-        }
-        long ranS = (lastStamp - eras.getFirst().from() * forgetting.retention().epochMs()) / 1_000;
+        long epochMs = forgetting.retention().epochMs();
         long mostS = eras.getFirst().seconds()
                 * (Settled.PERIODS_PER_WINDOW - Settled.OLDEST_ACTIVE_PERIODS)
                 / Settled.PERIODS_PER_WINDOW;
-        if (ranS >= mostS) {
-            findings.problem("history: with this retention, settled can be checked for only %d s".formatted(mostS));
-        }
-        return ranS < mostS;
+        return eras.stream()
+                .filter(era -> era.seconds() != eras.getFirst().seconds())
+                .mapToLong(era -> era.from() * epochMs)
+                .reduce(eras.getFirst().from() * epochMs + 1_000 * mostS, Math::min);
     }
 
     private void checkClosedForm() {

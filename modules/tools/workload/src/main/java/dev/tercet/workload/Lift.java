@@ -57,8 +57,12 @@ public final class Lift {
 
     /** The places of all who have a contact at the start. */
     public IntStream subscribers() {
+        return places().filter(place -> degrees[vertex(place)] > 0);
+    }
+
+    IntStream places() {
         return IntStream.range(0, base.size * base.copies)
-                .filter(place -> (place < base.size || !base.isHub(vertex(place))) && degrees[vertex(place)] > 0);
+                .filter(place -> place < base.size || !base.isHub(vertex(place)));
     }
 
     /** Their places, about from the largest to the smallest. */

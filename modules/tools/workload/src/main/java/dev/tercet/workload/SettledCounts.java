@@ -25,6 +25,7 @@ final class SettledCounts {
     private final BaseGraph base;
     private final List<RecordStamps> arrivals;
     private final @Nullable Departures departures;
+    private final @Nullable ErasedEdges erased;
     private final long[] stamps;
     private final int[] watched;
     /** By vertex: its index in {@link #watched}, or -1. At most one copy of a vertex is watched. */
@@ -34,12 +35,13 @@ final class SettledCounts {
     private final Changes sums;
 
     /**
-     * @param departures null if retention is off
+     * @param forgetting null if no edge leaves
      * @param asked the stamps at which counts will be wanted
      */
-    SettledCounts(Settled workload, List<Batch> saved, @Nullable Departures departures, LongStream asked) {
+    SettledCounts(Settled workload, List<Batch> saved, History.@Nullable Forgetting forgetting, LongStream asked) {
         this.workload = workload;
-        this.departures = departures;
+        departures = forgetting == null ? null : new Departures(forgetting, LongStream.empty());
+        erased = forgetting == null ? null : new ErasedEdges(workload, saved, forgetting);
         graph = workload.graph();
         base = graph.base;
         arrivals = IntStream.range(0, base.homes)
@@ -88,7 +90,7 @@ final class SettledCounts {
                 .mapToObj(core -> {
                     Changes changes = new Changes();
                     for (int arc = core; arc < base.arcs(); arc += cores) {
-                        if (base.from(arc) < base.to(arc) && base.fate(arc) != Fate.ACTIVE) {
+                        if (base.from(arc) < base.to(arc) && mayChange(arc)) {
                             changes.addCopiesOf(arc);
                         }
                     }
@@ -98,12 +100,24 @@ final class SettledCounts {
                 .orElseThrow();
     }
 
+    private boolean mayChange(int arc) {
+        return base.fate(arc) != Fate.ACTIVE
+                || erased != null && (erased.hasCopyOf(base.from(arc)) || erased.hasCopyOf(base.to(arc)));
+    }
+
+    /** Null unless an end was erased. */
+    private long @Nullable [] livesIfErased(int arc, int place, int other) {
+        return erased == null || !erased.has(place, other)
+                ? null
+                : erased.lives(place, other, arrival(arc, place, other), departure(arc, place, other));
+    }
+
     private int firstFrom(long stamp) {
         int found = Arrays.binarySearch(stamps, stamp);
         return found >= 0 ? found : -found - 1;
     }
 
-    /** The first stamp with the edge. */
+    /** The first stamp with the edge, erasures aside. */
     private long arrival(int arc, int place, int other) {
         if (base.fate(arc) != Fate.COMING) {
             return FROM_THE_START;
@@ -130,31 +144,44 @@ final class SettledCounts {
             IntStream.Builder found = IntStream.builder();
             base.corners(arc, (fromLower, fromHigher) -> found.add(fromLower).add(fromHigher));
             int[] sides = found.build().toArray();
-            int sign = base.fate(arc) == Fate.COMING ? 1 : -1;
             for (int copy = 0; copy < base.copies; copy++) {
                 int lower = graph.place(base.from(arc), copy);
                 int higher = graph.across(arc, copy);
-                long stamp = sign > 0 ? arrival(arc, lower, higher) : departure(arc, lower, higher);
-                if (stamp > stamps[stamps.length - 1]) {
-                    continue;
-                }
-                long edge = graph.edge(arc, lower, higher);
-                int at = firstFrom(stamp);
-                long changed = 0;
-                for (int i = 0; i < sides.length; i += 2) {
-                    int third = graph.across(sides[i], copy);
-                    if (leavesItTo(edge, sign, stamp, sides[i], lower, third)
-                            && leavesItTo(edge, sign, stamp, sides[i + 1], higher, third)) {
-                        changed += sign;
-                        add(third, at, sign, 0);
+                long[] lives = livesIfErased(arc, lower, higher);
+                if (lives != null) {
+                    for (int i = 0; i < lives.length; i++) {
+                        addChange(arc, copy, sides, i % 2 == 0 ? 1 : -1, lives[i]);
                     }
+                } else if (base.fate(arc) == Fate.COMING) {
+                    addChange(arc, copy, sides, 1, arrival(arc, lower, higher));
+                } else {
+                    addChange(arc, copy, sides, -1, departure(arc, lower, higher));
                 }
-                add(lower, at, changed, sign);
-                add(higher, at, changed, sign);
-                triangles[watched.length][at] += changed;
-                edges[watched.length][at] += sign;
-                departed[at] += sign < 0 ? 1 : 0;
             }
+        }
+
+        private void addChange(int arc, int copy, int[] sides, int sign, long stamp) {
+            if (stamp == FROM_THE_START || stamp > stamps[stamps.length - 1]) {
+                return;
+            }
+            int lower = graph.place(base.from(arc), copy);
+            int higher = graph.across(arc, copy);
+            long edge = graph.edge(arc, lower, higher);
+            int at = firstFrom(stamp);
+            long changed = 0;
+            for (int i = 0; i < sides.length; i += 2) {
+                int third = graph.across(sides[i], copy);
+                if (leavesItTo(edge, sign, stamp, sides[i], lower, third)
+                        && leavesItTo(edge, sign, stamp, sides[i + 1], higher, third)) {
+                    changed += sign;
+                    add(third, at, sign, 0);
+                }
+            }
+            add(lower, at, changed, sign);
+            add(higher, at, changed, sign);
+            triangles[watched.length][at] += changed;
+            edges[watched.length][at] += sign;
+            departed[at] += sign < 0 ? 1 : 0;
         }
 
         Changes plus(Changes other) {
@@ -168,14 +195,24 @@ final class SettledCounts {
             return this;
         }
 
-        /** Whether one side of a triangle is there as the edge changes. An epoch's departures come before its arrivals. */
+        /** Whether one side of a triangle is there as the edge changes. */
         private boolean leavesItTo(long edge, int sign, long stamp, int side, int place, int third) {
-            long arrives = arrival(side, place, third);
-            if (arrives > stamp || arrives == stamp && (sign < 0 || graph.edge(side, place, third) > edge)) {
-                return false;
+            boolean isFirst = graph.edge(side, place, third) < edge;
+            long[] lives = livesIfErased(side, place, third);
+            if (lives == null) {
+                return precedes(arrival(side, place, third), 1, isFirst, stamp, sign)
+                        && !precedes(departure(side, place, third), -1, isFirst, stamp, sign);
             }
-            long departs = departure(side, place, third);
-            return departs > stamp || departs == stamp && sign < 0 && graph.edge(side, place, third) > edge;
+            int past = 0;
+            while (past < lives.length && precedes(lives[past], past % 2 == 0 ? 1 : -1, isFirst, stamp, sign)) {
+                past++;
+            }
+            return past % 2 == 1;
+        }
+
+        /** An epoch's departures come before its arrivals, and each of those go by their names. */
+        private static boolean precedes(long stamp, int sign, boolean isNamedFirst, long otherStamp, int otherSign) {
+            return stamp != otherStamp ? stamp < otherStamp : sign != otherSign ? sign < otherSign : isNamedFirst;
         }
 
         private void add(int place, int at, long moreTriangles, long moreEdges) {

@@ -23,6 +23,14 @@ public record Verdict(
         @Nullable GraphShape shape,
         @Nullable RingScore rings,
         @Nullable Turnover turnover) {
+    static final String GAP = "history: ";
+
+    /** Whether a promise was seen to be broken. Otherwise any problems only say what could not be checked. */
+    public boolean breaksAPromise() {
+        return problemCount
+                > problems.stream().filter(text -> text.startsWith(GAP)).count();
+    }
+
     /** Of edges. */
     public record Turnover(long arrived, long departed) {}
 }

@@ -10,6 +10,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.workload.History.Batch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,7 @@ class SettledTest {
                 .toList();
         long[] stamps =
                 LongStream.rangeClosed(0, 200).map(i -> START_MS + i * EPOCH_MS).toArray();
-        SettledCounts truth = new SettledCounts(workload, batches, departures, Arrays.stream(stamps));
+        SettledCounts truth = new SettledCounts(workload, batches, forgetting(isPaced), Arrays.stream(stamps));
         for (long stamp : stamps) {
             leaving.getOrDefault(stamp, List.of()).forEach(edge -> naive.remove(edge[0], edge[1]));
             batches.stream()
@@ -72,6 +73,66 @@ class SettledTest {
         assertThat(turnover.departed())
                 .isEqualTo(leaving.values().stream().mapToInt(List::size).sum() / 2);
         assertThat(turnover.arrived()).isGreaterThan(turnover.departed() / 2);
+    }
+
+    /** A hub is erased twice, once with a person who is among its contacts, while all of them go on being called. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCountsFollowErasures(boolean expires) {
+        Settled workload = new Settled(spec(2_000, 1));
+        Lift graph = workload.graph();
+        long hub = graph.number(graph.base.firstHub);
+        List<Long> several = List.of(hub, graph.number(graph.across(graph.base.firstArc(graph.base.firstHub), 1)));
+        List<Privacy.Order> orders =
+                List.of(order(8, 12, List.of(hub)), order(40, 3, several), order(60, 1, workload.watch()));
+        Privacy.Retention retention =
+                expires ? forgetting(false).retention() : new Privacy.Retention(0, 0, List.of(), EPOCH_MS, 2, "42");
+        History.Forgetting forgetting = new History.Forgetting(retention, "salt", orders);
+        Departures departures = new Departures(forgetting, graph.places().mapToLong(graph::number));
+        NaiveGraph naive = new NaiveGraph();
+        Map<List<Long>, Long> ends = new HashMap<>();
+        FirstRows rows = workload.firstRows(-1);
+        graph.subscribers()
+                .forEach(place -> rows.contacts(place, 0, (contact, periods) -> {
+                    long number = graph.number(place);
+                    naive.add(new long[] {number, contact});
+                    long expiry = periods > Settled.OLDEST_ACTIVE_PERIODS
+                            ? departures.endOfOverdue(number, contact)
+                            : Departures.NEVER;
+                    ends.put(pair(number, contact), Math.min(expiry, departures.endByErasure(number, contact, 0)));
+                }));
+        Random random = new Random(2);
+        List<Batch> batches = IntStream.range(0, 200)
+                .mapToObj(i -> saved(i % 5, random.nextInt(40_000), 2_001, START_MS + EPOCH_MS * (1 + i / 2L)))
+                .toList();
+        long[] stamps =
+                LongStream.rangeClosed(0, 100).map(i -> START_MS + i * EPOCH_MS).toArray();
+
+        SettledCounts truth = new SettledCounts(workload, batches, forgetting, Arrays.stream(stamps));
+        for (long stamp : stamps) {
+            ends.forEach((edge, end) -> {
+                if (end == stamp) {
+                    naive.remove(edge.getFirst(), edge.getLast());
+                }
+            });
+            for (Batch batch :
+                    batches.stream().filter(one -> one.stamp() == stamp).toList()) {
+                long[] calls = workload.batch(batch.site(), batch.firstRecord(), batch.records());
+                for (int at = 0; at < calls.length; at += 2) {
+                    if (departures.counts(calls[at], calls[at + 1], stamp)) {
+                        naive.add(Arrays.copyOfRange(calls, at, at + 2));
+                        ends.put(
+                                pair(calls[at], calls[at + 1]),
+                                departures.endByErasure(calls[at], calls[at + 1], stamp));
+                    }
+                }
+            }
+            assertThat(truth.at(Recount.GRAPH, stamp)).isEqualTo(naive.totals(Recount.GRAPH));
+            assertThat(workload.watch())
+                    .allMatch(number -> truth.at(number, stamp).equals(naive.totals(number)));
+        }
+        assertThat(truth.at(hub, START_MS + 60 * EPOCH_MS).edges()).isZero();
+        assertThat(truth.at(hub, START_MS + 100 * EPOCH_MS).triangles()).isPositive();
     }
 
     @Test
@@ -115,8 +176,10 @@ class SettledTest {
                 .singleElement()
                 .asString()
                 .startsWith("exact: ");
-        assertThat(check(spec, START_MS + 301_000, right).problems())
-                .contains("history: with this retention, settled can be checked for only 300 s");
+        assertThat(check(spec, START_MS + 10_000, right).breaksAPromise()).isTrue();
+        Verdict late = check(spec, START_MS + 301_000, right);
+        assertThat(late.problems().getFirst()).contains("only before stamp " + (START_MS + EPOCH_MS + 300_000));
+        assertThat(List.of(late.ok(), late.breaksAPromise())).containsOnly(false);
     }
 
     @Test
@@ -154,6 +217,20 @@ class SettledTest {
             eras.add(new Era(WINDOW_S, FIRST_EPOCH + 20, 1, new Pace(20, 3)));
         }
         return new History.Forgetting(new Privacy.Retention(WINDOW_S, 0, eras, EPOCH_MS, 2, "42"), "", List.of());
+    }
+
+    private static Privacy.Order order(int epoch, int steps, List<Long> numbers) {
+        long stamp = START_MS + (long) epoch * EPOCH_MS;
+        return new Privacy.Order(
+                stamp,
+                stamp + 500L * (steps - 1),
+                numbers.stream()
+                        .map(number -> Privacy.fingerprint("salt", number))
+                        .toList());
+    }
+
+    private static List<Long> pair(long one, long other) {
+        return List.of(Math.min(one, other), Math.max(one, other));
     }
 
     private static Batch saved(int site, long firstRecord, int records, long stamp) {
