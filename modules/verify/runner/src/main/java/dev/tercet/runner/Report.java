@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Prints failures as they come, a line for each job that ends, and at last the times and counts of each stage. */
-record Report(PrintStream out, Forks forks) {
+record Report(PrintStream out, Forks forks, ExpectedSkips skips) {
     private static final int MOST_LINES_OF_A_FAILURE = 150;
     private static final Pattern FOREIGN_FRAME = Pattern.compile("\\s+at (?!dev\\.tercet\\.(?!runner\\.Worker)).*");
 
@@ -39,7 +39,7 @@ record Report(PrintStream out, Forks forks) {
                 run.job.name());
     }
 
-    /** Returns whether tests ran, and all of them passed. */
+    /** Returns whether tests ran, and all of them passed or were expected to be skipped. */
     boolean conclude(List<Run> runs, long buildMillis, double buildProcessorSeconds) {
         String row = "%-10s %7s %7s %7s %,12.0f %7s%n";
         out.printf("%n%-10s %7s %7s %7s %12s %7s%n", "stage", "from", "to", "wall", "processor s", "tests");
@@ -78,8 +78,14 @@ record Report(PrintStream out, Forks forks) {
                 .flatMap(run -> run.results.stream())
                 .filter(result -> result.kind() == Result.Kind.FAILED)
                 .forEach(result -> out.println("FAILED " + result.test()));
+        List<Result> forbidden = runs.stream()
+                .flatMap(run -> run.results.stream())
+                .filter(skips::forbids)
+                .toList();
+        forbidden.forEach(
+                result -> out.println("NOT EXPECTED TO BE SKIPPED " + result.test() + ": " + result.detail()));
         out.printf("%d passed, %d failed, %d skipped%n", passed, failed, count(runs, Result.Kind.SKIPPED));
-        return passed > 0 && failed == 0;
+        return passed > 0 && failed == 0 && forbidden.isEmpty();
     }
 
     /** In the form that {@link Cost#read} reads. */

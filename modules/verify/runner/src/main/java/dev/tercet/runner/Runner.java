@@ -30,7 +30,8 @@ public final class Runner {
 
     private Runner(List<String> flags) throws IOException {
         forks = new Forks(Files.createDirectories(root.resolve("target/tests")), quick, flags);
-        report = new Report(System.out, forks);
+        String skips = System.getenv("TERCET_EXPECTED_SKIPS");
+        report = new Report(System.out, forks, skips == null ? ExpectedSkips.ANY : ExpectedSkips.read(Path.of(skips)));
     }
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
