@@ -77,7 +77,7 @@ class WorkerTest {
     }
 
     private String run(String... selectors) throws Exception {
-        Report report = new Report(new PrintStream(printed, true, StandardCharsets.UTF_8), forks);
+        Report report = new Report(new PrintStream(printed, true, StandardCharsets.UTF_8), forks, ExpectedSkips.ANY);
         Run run = new Run(new Job("sample", module, List.of(selectors), new Cost(1, 1), false), forks, 0);
         while (!run.isOver()) {
             Thread.sleep(20);
