@@ -97,6 +97,12 @@ Two more faults are open in the patch:
 - Seed 1000372 loops in `Tickets.await`. By reading, a call to the keeper that fails at once is repeated without a pause.
 - After all 120 nodes of a graph beyond memory had restarted, about 8M/s got in on cold caches, and T stayed 25 to 58 s old for 130 s. The same guess is the likely cause.
 
+Whoever takes it up again should go in this order:
+
+1. Lower that guess, and run `bin/test --only e2e.OverloadTest` on 32 cores. On few cores the guess is not used, and the test passes.
+2. Mend the loop in `Tickets.await`, which seed 1000372 shows at `127c404c`.
+3. Run `overload` of `bin/suite` with its files in memory, in turn with the parent. The brake has not been timed.
+
 ## Pulses
 
 An epoch of a settled graph reads most pages, however few records it has. Admitting less then lowers the measured speed, which admits less again. Stamps allow no step longer than 500 ms, but batches can wait without one.

@@ -1,6 +1,6 @@
 # Bugs, by mechanism
 
-Each page says how a bug showed, what caused it, how it was fixed and which test shows it. [The README](../../README.md#known-issues) and [the known issues](../../docs/known-issues.md) list the open ones.
+Each page says how a bug showed, what caused it, how it was fixed and which test shows it. [The README](../../README.md#known-issues) lists the open ones.
 
 ## Lanes, their logs and receipts
 

@@ -48,7 +48,7 @@ final class ErasuresCommand implements Callable<Integer> {
             names = "--out",
             paramLabel = "FILE",
             description =
-                    "Add the list to this file, for 'tercet erase --again' after a restore. It has fingerprints, not numbers.")
+                    "Add the list to this file, for 'tercet erase --again' after a restore. Its fingerprints reveal the numbers, so guard it like a backup.")
     private @Nullable Path out;
 
     @Mixin
