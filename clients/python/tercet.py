@@ -163,15 +163,19 @@ _RANGES = [row.split("=") for row in "".join(_RANGE_TABLE.split()).split(";")]
 # The reference topology gives Norway and Singapore nine digits. These cannot be a real subscriber's with a digit too many.
 _MADE_UP = re.compile(r"(47|65)[01][0-9]{8}")
 # Mexico has dropped a 1 from its mobile numbers, and Brazil has added a 9.
-_OLD_MOBILES = {"52": (re.compile(r"^1([0-9]{10})$"), r"\1"), "55": (re.compile(r"^([1-9]{2})([689][0-9]{7})$"), r"\g<1>9\2")}
+_OLD_MOBILES = {
+    "52": (re.compile(r"^1([0-9]{10})$"), r"\1"),
+    "55": (re.compile(r"^([14689][1-9]|2[12478]|3[1-578]|5[13-5]|7[13-579])([689][0-9]{7})$"), r"\g<1>9\2"),
+}
 # Words on a keypad, such as ANONYMOUS; counting along the keys; one digit repeated; and what has overflowed 32 bits.
 _PLACEHOLDERS = {
     *(lead + word for lead in ("", "1") for word in "266696687 7378742833 2562533 8656696 86282452253 7748283 94844353".split()),
     *"123456789 1234567890 11234567890 10000000000 19999999999 2147483647 4294967295".split(),
     *(digit * length for digit in "123456789" for length in range(7, 16)),
 }
+_ONE_DIGIT = re.compile(r"([0-9])\1{5,}")
 _ID = re.compile(r"(\+?[1-9][0-9]{0,14})(?:\.0)?")
-_ADDRESS = re.compile(r"(?i)(?:[^<>]*<)?(?:sips?|tel):(\+[0-9().-]+|[0-9]+(?!.*phone-context))(?:[;@>][^<,]*)?")
+_ADDRESS = re.compile(r"(?i)(?:[^<>]*<)?(?:sips?|tel|whatsapp):(\+[0-9().-]+|[0-9]+(?!.*phone-context))(?:[;@>][^<,]*)?")
 _GROUPED = re.compile(r"\+[0-9][0-9 ()-]*")
 
 Json = typing.Dict[str, typing.Any]
@@ -291,13 +295,15 @@ class Client:
         if isinstance(called_at, str):
             called_at, frame = frame[called_at], frame.drop(columns=called_at)
         frame = frame if columns is None else frame[list(columns)]
-        if frame.empty:
+        if len(frame.index) == 0:
             return 0
         if frame.shape[1] != 2:
-            raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee')")
+            raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee'); reset_index() brings them out of an index")
         needs_plus = not international and not _are_plain_pairs(records)
         read = functools.cache(lambda text: int(_id(text)) if any_id else _subscriber(text, needs_plus))
         pairs = np.column_stack([_numbers(frame.iloc[:, side], read) for side in (0, 1)]).astype("<i8")
+        if not any_id:
+            _require_unrounded(frame)
         if batch < 1:
             raise ValueError("a batch holds at least one record")
         if called_at is not None:
@@ -521,13 +527,12 @@ class Client:
         self.call("DELETE", _path("/v1/lists", name, _number(number)))
 
     def erase(self, number: int | str) -> Json:
-        """Erases a subscriber for good. This client's later answers are without it."""
+        """Erases a subscriber for good. This client's later answers are without it.
+
+        It fails with "conflict" if the digits are erased, but files and Kafka save the subscriber under others.
+        """
         receipt = self.call("DELETE", f"/v1/subscribers/{_number(number)}")
         self._include(receipt.get("done") or receipt["stamp"])
-        digits = str(_number(number))
-        if (other := _respelt(digits)) != digits:
-            if self.subscriber(other)["contacts"]:
-                raise TercetError("conflict", f"files and Kafka save {number} as {other}, which is still in the graph; erase it too if it is meant")
         return receipt
 
     def status(self) -> Json:
@@ -1037,13 +1042,56 @@ def _numbers(column: pd.Series, read: typing.Callable[[str], int]) -> np.ndarray
     places, values = pd.factorize(column.to_numpy(), use_na_sentinel=False)
     numbers: list[int] = []
     try:
-        if str(column.dtype).lower().startswith(("float16", "float32")):
+        if _has_short_floats(column.dtype):
             raise ValueError("a float of under 64 bits has lost digits")
         for value in values.tolist():
             numbers.append(read(_text(value)))
     except ValueError as error:
         raise ValueError(f"row {column.index[np.argmax(places == len(numbers))]}: {error}") from None
     return np.array(numbers, "int64")[places]
+
+
+def _has_short_floats(dtype: typing.Any) -> bool:
+    """Categories, sparse and Arrow's columns hide the type of their values, and some widen them on the way out."""
+    if isinstance(dtype, pd.CategoricalDtype):
+        return _has_short_floats(dtype.categories.dtype)
+    if hasattr(dtype, "pyarrow_dtype"):
+        return str(getattr(dtype.pyarrow_dtype, "value_type", dtype.pyarrow_dtype)) in ("halffloat", "float")
+    return dtype.type in (np.float16, np.float32)
+
+
+def _require_unrounded(frame: pd.DataFrame) -> None:
+    """One number cannot show that it has been through a float of 32 bits or a spreadsheet, but all of one length can.
+
+    The command has the same rule in RoundedNumbers.
+    """
+    columns = [_by_length(frame.iloc[:, side]) for side in (0, 1)]
+    for length in range(8, 16):
+        first, second = (column.get(length, []) for column in columns)
+        for numbers, enough in ((first, 20), (second, 20), (list({*first, *second}) if first and second and length >= 10 else [], 6)):
+            if len(numbers) >= enough and all(map(_is_round, numbers)):
+                raise ValueError(f"the numbers of {length} digits, such as {numbers[0]}, have been rounded; read the column as text from its source")
+
+
+def _by_length(column: pd.Series) -> dict[int, list[str]]:
+    """Its distinct numbers as they are written, as far as they are needed: a length's first exact one settles it."""
+    found: dict[int, list[str]] = {}
+    settled = set()
+    for value in column.unique().tolist():
+        text = str(value).removesuffix(".0")
+        length = len(text.lstrip("+"))
+        if length not in settled:
+            found.setdefault(length, []).append(text)
+            if not _is_round(text):
+                settled.add(length)
+    return found
+
+
+def _is_round(text: str) -> bool:
+    if not text.isdigit():
+        return False
+    short = np.float32(text)
+    return text.endswith("000") or int(text) in (int(short), int(float(str(short))))
 
 
 def _text(value: object) -> str:
@@ -1069,7 +1117,8 @@ def _subscriber(text: str, needs_plus: bool) -> int:
         raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
     digits = _respelt(text.lstrip("+"))
     code = _country(digits)
-    if text.lstrip("+") in _PLACEHOLDERS or digits in _PLACEHOLDERS:
+    is_one_digit = code and _ONE_DIGIT.fullmatch(digits, len(code)) and not _MADE_UP.fullmatch(digits)
+    if is_one_digit or text.lstrip("+") in _PLACEHOLDERS or digits in _PLACEHOLDERS:
         problem = "is a placeholder for a withheld or unknown number"
     # Only a few small places have subscribers with under nine digits.
     elif len(digits) < (7 if len(code) == 3 else 9):

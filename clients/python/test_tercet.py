@@ -262,7 +262,28 @@ class StandInTest(unittest.TestCase):
         client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"stamp": 5, "watermark": 5, "contacts": 2})))
         for call in [client.erase, client.subscriber, lambda number: client.add_to_list("watch", number)]:
             self.assertRaisesRegex(ValueError, "after its country code", call, "+4402079460958")
+        client = tercet.Client(self.serve(lambda path: (200, {"live": True}) if path.startswith("/livez") else (409, {"code": "conflict", "detail": "as 442079460958"})))
         self.assertRaisesRegex(tercet.TercetError, "as 442079460958", client.erase, 4402079460958)
+
+    def test_each_number_of_the_shared_table_is_spelt_as_in_files(self):
+        table = pathlib.Path(__file__).parent / "../../modules/core/reading/src/test/resources/spellings.tsv"
+        for written, saved in (line.split("\t") for line in table.read_text().splitlines() if not line.startswith("#")):
+            with self.subTest(written):
+                if saved == "refused":
+                    self.assertRaises(ValueError, self.saved, [written], international=True)
+                else:
+                    self.assertEqual(self.saved([written]), [int(saved)])
+
+    def test_numbers_that_were_rounded_on_the_way_are_refused(self):
+        exact = pd.Series([4791230001 + 123_457 * i for i in range(30)])
+        short = exact.astype("float32")
+        for callers in [short.astype("category"), short.astype("float64"), short.map(lambda one: int(float(f"{one:.5E}"))), [int(float(str(one))) for one in short.array]]:
+            self.assertRaisesRegex(ValueError, "lost digits|rounded", self.saved, callers, international=True)
+        self.assertEqual(self.saved([4722334000, *exact], international=True), [4722334000, *exact])
+
+    def test_a_frame_whose_numbers_are_in_its_index_is_not_taken_for_empty(self):
+        calls = pd.DataFrame([PAIR], columns=["caller", "callee"]).set_index(["caller", "callee"])
+        self.assertRaisesRegex(ValueError, "reset_index", tercet.Client(self.healthy()).ingest, calls, international=True)
 
     def test_any_call_leaves_a_node_that_pauses_during_it(self):
         woken, requests = threading.Event(), itertools.count()

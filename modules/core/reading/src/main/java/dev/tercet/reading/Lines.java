@@ -23,6 +23,7 @@ public final class Lines {
     private long rowLine;
     private long rowChars;
     private boolean hasEnded;
+    private boolean isUnfinished;
 
     public Lines(Input file, InputStream in) throws IOException {
         text = new BufferedReader(new ProxyReader(decode(in)) {
@@ -48,6 +49,7 @@ public final class Lines {
 
     public @Nullable String continueRow() throws IOException {
         String line = peek();
+        isUnfinished = line != null && hasEnded;
         peeked = null;
         linesRead++;
         return line;
@@ -58,6 +60,16 @@ public final class Lines {
             peeked = text.readLine();
         }
         return peeked;
+    }
+
+    /** Whether the line that was read last has no line end. */
+    public boolean isUnfinished() {
+        return isUnfinished;
+    }
+
+    /** Whether more has arrived. */
+    public boolean isReady() throws IOException {
+        return peeked != null || text.ready();
     }
 
     /** Where the current row began, counted from 1. */

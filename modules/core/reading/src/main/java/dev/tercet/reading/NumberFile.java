@@ -1,126 +1,218 @@
 package dev.tercet.reading;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A short text file of numbers: one on each line, or a table whose header names their column. Lines above the header are
- * its title. Any other line that holds no number stops the reading, since somebody would go unwatched.
- *
- * @param column null for one of the usual names
+ * Reads the file of a watch-list or an allow-list: one number on each line, or a table whose header names their column.
+ * Lines above the header are its title, unless they hold a subscriber. Any other line that is not understood stops the
+ * reading, since somebody would go unwatched.
  */
-public record NumberFile(Input file, @Nullable String column, SubscriberReader reader) {
-    private static final Pattern NUMBERS =
-            Pattern.compile("(?i)((tele)?phone[ _-]?)?numbers?|subscribers?|msisdns?|(tele)?phones?");
+public final class NumberFile {
+    private static final Pattern NUMBERS = Pattern.compile(
+            "(?i)((tele)?phone|mobile|subscriber)([ _-]?(numbers?|no\\.?|nr\\.?))?s?|numbers?|msisdns?");
     private static final Pattern NOTES = Pattern.compile("(?i)notes?|reasons?|comments?|why");
+    private static final Pattern THRESHOLDS = Pattern.compile("(?i)thresholds?");
+    private static final Pattern EMPTY = Pattern.compile("[\\s\\p{Zs},;|\"]*|\\s*#( [^,;|\t]*)?|\"?sep=.\"?");
 
-    /** @param note empty if there is none */
-    public record Row(long number, String note) {}
+    /** The places of the notes and the thresholds are -1 if there are none. */
+    private record Header(char delimiter, List<String> names, int numbers, int notes, int thresholds) {}
 
-    /** @param notes -1 if there is no such column */
-    private record Header(char delimiter, int width, int numbers, int notes) {}
+    private final Input file;
+    private final Pattern wanted;
+    private final @Nullable String column;
+    private final SubscriberReader reader;
+    private final Lines lines;
+    private final List<Alerts.Addition> rows = new ArrayList<>();
+    private @Nullable Header header;
 
-    public List<Row> read(InputStream in, int most) throws IOException {
-        List<Row> rows = new ArrayList<>();
-        Header header = null;
-        TercetException aboveHeader = null;
-        try (in) {
-            Lines lines = new Lines(file, in);
-            for (String text; (text = lines.beginRow()) != null; ) {
-                Optional<Header> next = headerIn(text);
-                if (next.isPresent() && rows.isEmpty()) {
-                    aboveHeader = null;
-                }
-                if (next.isPresent()) {
-                    header = next.get();
-                } else if (!text.matches("[\\s\\p{Zs},;|\"]*|\\s*#( .*)?")) {
-                    try {
-                        rows.add(header == null ? alone(text) : rowOf(text, header, lines));
-                    } catch (Rejected e) {
-                        TercetException bad = file.badLine(lines.rowLine(), e.reason());
-                        if (header != null || !rows.isEmpty()) {
-                            throw Objects.requireNonNullElse(aboveHeader, bad);
-                        }
-                        aboveHeader = Objects.requireNonNullElse(aboveHeader, bad);
-                    }
-                }
-                if (rows.size() > most) {
-                    throw file.badRequest("has over " + most + " numbers, which is the most");
-                }
+    /** Why a line is no row. A header below it shows that it was a title. */
+    private @Nullable TercetException unlessTitle;
+
+    private NumberFile(Input file, InputStream in, @Nullable String column, SubscriberReader reader)
+            throws IOException {
+        this.file = file;
+        this.column = column;
+        this.wanted = column == null ? NUMBERS : Pattern.compile("(?iu)" + Pattern.quote(column));
+        this.reader = reader;
+        this.lines = new Lines(file, in);
+    }
+
+    /** @param column null for one of the usual names */
+    public static List<Alerts.Addition> read(
+            Input file, InputStream in, @Nullable String column, SubscriberReader reader) throws IOException {
+        return new NumberFile(file, in, column, reader).readAll();
+    }
+
+    private List<Alerts.Addition> readAll() throws IOException {
+        for (String line; (line = lines.beginRow()) != null; ) {
+            if (!EMPTY.matcher(line).matches()) {
+                take(line);
+            }
+            if (rows.size() > Alerts.MAX_LISTED) {
+                throw file.badRequest("has over " + Alerts.MAX_LISTED + " numbers, which is the most");
             }
         }
         if (header == null && column != null) {
             throw file.badRequest("has no column named " + column);
-        } else if (aboveHeader != null) {
-            throw aboveHeader;
+        } else if (unlessTitle != null) {
+            throw unlessTitle;
         } else if (rows.isEmpty()) {
             throw file.badRequest("has no numbers in it");
         }
         return rows;
     }
 
-    private Optional<Header> headerIn(String text) throws IOException {
-        Pattern wanted = column == null ? NUMBERS : Pattern.compile("(?iu)" + Pattern.quote(column));
-        for (char delimiter : delimitersIn(text)) {
+    private void take(String line) throws IOException {
+        try {
+            rows.add(header == null ? alone(line) : rowOf(line, header));
+        } catch (Rejected e) {
+            TercetException bad = file.badLine(lines.rowLine(), e.reason());
+            if (hasSubscriber(line)) {
+                throw rows.isEmpty() || unlessTitle == null ? bad : unlessTitle;
+            } else if (line.stripLeading().startsWith("# ") && (header == null || header.numbers == 0)) {
+                return;
+            }
+            Optional<Header> next = headerIn(line).filter(this::mayFollow);
+            if (next.isPresent()) {
+                header = next.get();
+                unlessTitle = null;
+            } else if (!rows.isEmpty() || !mayBeInTitle()) {
+                throw unlessTitle == null ? bad : unlessTitle;
+            } else if (unlessTitle == null) {
+                unlessTitle = bad;
+            }
+        }
+    }
+
+    /** A title such as "Subscribers" looks like the header of one column. */
+    private boolean mayBeInTitle() {
+        return header == null || header.names.size() == 1;
+    }
+
+    /** Files that were joined repeat their header. In any other row, a word such as "phone" is a value. */
+    private boolean mayFollow(Header next) {
+        return (rows.isEmpty() && mayBeInTitle() && (header == null || next.names.size() > 1))
+                || (header != null
+                        && unlessTitle == null
+                        && next.names.stream()
+                                .sorted()
+                                .toList()
+                                .equals(header.names.stream().sorted().toList()));
+    }
+
+    private boolean hasSubscriber(String line) {
+        return delimitersIn(line).stream()
+                .flatMap(delimiter -> Fields.splitPlainly(line.replace("\"", ""), delimiter).stream())
+                .anyMatch(this::isSubscriber);
+    }
+
+    private boolean isSubscriber(String field) {
+        try {
+            return !PhoneNumbers.isTooShort(reader.read(field));
+        } catch (Rejected e) {
+            return false;
+        }
+    }
+
+    private Optional<Header> headerIn(String line) throws IOException {
+        for (char delimiter : delimitersIn(line)) {
+            List<String> names;
             try {
-                List<String> names = Fields.split(text, delimiter, () -> null);
-                int[] found = placesOf(wanted, names);
-                if (found.length > 1) {
-                    throw file.badRequest("has several columns that may hold the numbers; name one with --column");
-                } else if (found.length == 1) {
-                    int notes = IntStream.of(placesOf(NOTES, names)).findFirst().orElse(-1);
-                    return Optional.of(new Header(delimiter, names.size(), found[0], notes));
-                }
+                names = Fields.split(line, delimiter, () -> null).stream()
+                        .map(name -> Spelling.plain(name).toLowerCase(Locale.ROOT))
+                        .toList();
             } catch (Rejected quotedOtherwise) {
                 // Another delimiter may explain the quotes.
+                continue;
+            }
+            int[] found = placesOf(wanted, names);
+            if (found.length > 1) {
+                throw file.badLine(
+                        lines.rowLine(),
+                        "several columns may hold the numbers; rename the others, or give tercet list a --column");
+            } else if (found.length == 1) {
+                return Optional.of(
+                        new Header(delimiter, names, found[0], placeOf(NOTES, names), placeOf(THRESHOLDS, names)));
             }
         }
         return Optional.empty();
     }
 
+    private static int placeOf(Pattern name, List<String> names) {
+        return IntStream.of(placesOf(name, names)).findFirst().orElse(-1);
+    }
+
     private static int[] placesOf(Pattern name, List<String> names) {
         return IntStream.range(0, names.size())
-                .filter(i -> name.matcher(Spelling.plain(names.get(i))).matches())
+                .filter(i -> name.matcher(names.get(i)).matches())
                 .toArray();
     }
 
     /** The usual ones that the line has, or else a comma. */
-    private static List<Character> delimitersIn(String text) {
+    private static List<Character> delimitersIn(String line) {
         List<Character> found = Fields.USUAL_DELIMITERS
                 .chars()
-                .filter(delimiter -> text.indexOf(delimiter) >= 0)
+                .filter(delimiter -> line.indexOf(delimiter) >= 0)
                 .mapToObj(delimiter -> (char) delimiter)
                 .toList();
         return found.isEmpty() ? List.of(',') : found;
     }
 
-    private Row alone(String text) throws IOException, Rejected {
-        List<String> fields = Fields.split(text, delimitersIn(text).getFirst(), () -> null).stream()
+    private Alerts.Addition alone(String line) throws IOException, Rejected {
+        List<String> fields = Fields.split(line, delimitersIn(line).getFirst(), () -> null).stream()
                 .filter(field -> !field.isBlank())
                 .toList();
-        if (fields.size() != 1 || !text.matches(".*\\d.*")) {
-            throw new Rejected("expected one number, or a header with a column such as number; or give --column");
+        if (fields.size() != 1 || line.chars().noneMatch(Character::isDigit)) {
+            throw new Rejected(
+                    "expected one number, or a header with a column such as number; or give tercet list a --column");
         }
-        return new Row(reader.read(fields.getFirst()), "");
+        return new Alerts.Addition(reader.read(fields.getFirst()), null, null);
     }
 
-    private Row rowOf(String text, Header header, Lines lines) throws IOException, Rejected {
-        List<String> fields = Fields.split(text, header.delimiter, lines::continueRow);
+    private Alerts.Addition rowOf(String line, Header header) throws IOException, Rejected {
+        List<String> fields = Fields.split(line, header.delimiter, () -> restOfQuote(header));
         if (fields.size() <= header.numbers
-                || !fields.stream().skip(header.width).allMatch(String::isBlank)) {
-            throw new Rejected("the row does not have the header's " + header.width + " fields");
+                || !fields.stream().skip(header.names.size()).allMatch(String::isBlank)) {
+            throw new Rejected("the row does not have the header's " + header.names.size()
+                    + " fields; a text with the delimiter in it needs quotes");
         }
-        boolean hasNote = header.notes >= 0 && header.notes < fields.size();
-        return new Row(
-                reader.read(fields.get(header.numbers)),
-                hasNote ? fields.get(header.notes).strip() : "");
+        long number = reader.read(fields.get(header.numbers));
+        String note = cell(fields, header.notes);
+        String threshold = cell(fields, header.thresholds);
+        if (note.indexOf('\uFFFD') >= 0) {
+            throw new Rejected("the reason is not in UTF-8, so letters would be lost; save the file as CSV UTF-8");
+        } else if (!threshold.matches("([1-9][0-9]{0,8}(\\.0)?)?")) {
+            throw new Rejected("a threshold is a whole number from 1");
+        }
+        return new Alerts.Addition(
+                number,
+                note.isEmpty() ? null : note,
+                threshold.isEmpty() ? null : Integer.valueOf(Spelling.plain(threshold)));
+    }
+
+    /** A stray quote would otherwise swallow the rows up to the next one. */
+    private @Nullable String restOfQuote(Header header) throws IOException {
+        String line = lines.continueRow();
+        List<String> fields = line == null ? List.of() : Fields.splitPlainly(line.replace("\"", ""), header.delimiter);
+        if (line == null
+                || cell(fields, header.numbers).matches("[^\\p{L}]*\\d[^\\p{L}]*")
+                || isSubscriber(cell(fields, header.numbers))) {
+            throw file.badLine(lines.rowLine(), "a quote is not closed before the next row");
+        }
+        return line;
+    }
+
+    private static String cell(List<String> fields, int at) {
+        return at >= 0 && at < fields.size() ? fields.get(at).strip() : "";
     }
 }

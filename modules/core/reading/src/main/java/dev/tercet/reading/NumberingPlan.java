@@ -3,11 +3,14 @@ package dev.tercet.reading;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import com.google.i18n.phonenumbers.metadata.DefaultMetadataDependenciesProvider;
+import dev.tercet.model.Numbers;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param trunk what is dialled before a number only within the country; empty if there is no such prefix
  * @param lengths those that a number may have after the country's code
+ * @param respelt matches the start of all that may have another spelling, after the country's code
  */
-public record NumberingPlan(String code, String trunk, BitSet lengths) {
+public record NumberingPlan(String code, String trunk, BitSet lengths, Pattern respelt) {
     private static final int MOST_CODE_DIGITS = 3;
     private static final int MOST_DIGITS = 15;
 
     /** Argentina and Brazil, whose mobile numbers have other spellings of a right length. */
     private static final Pattern RESPELT = Pattern.compile("54|55..[689].{7}$");
+
+    /** Fewer may be a short code, which has its own reason. */
+    private static final int LEAST_REPEATS = 6;
 
     private static final PhoneNumberUtil LIBRARY = PhoneNumberUtil.getInstance();
     private static final BitSet CODES = new BitSet();
@@ -35,20 +42,67 @@ public record NumberingPlan(String code, String trunk, BitSet lengths) {
         LIBRARY.getSupportedCallingCodes().forEach(CODES::set);
     }
 
-    /** The one spelling under which an international number is saved. */
+    /** The one spelling under which an international number is saved. Fails for digits that are nobody's number. */
     public static long subscriber(long number) throws Rejected {
         String digits = Long.toString(number);
+        NumberingPlan plan = planOf(digits);
+        if (plan == null) {
+            throw new Rejected("the number does not begin with a country's code");
+        }
+        return plan.subscriber(number, digits);
+    }
+
+    /** The same for any id. One that is no telephone number stays as it is. This is quick for nearly all digits. */
+    public static long saved(long number) {
+        String digits = Long.toString(number);
+        NumberingPlan plan = planOf(digits);
+        if (plan == null
+                || !plan.respelt
+                        .matcher(digits)
+                        .region(plan.code.length(), digits.length())
+                        .lookingAt()) {
+            return number;
+        }
+        try {
+            return plan.subscriber(number, digits);
+        } catch (Rejected e) {
+            return number;
+        }
+    }
+
+    /** Whether these digits are also the start of somebody else's number. */
+    public static boolean mayGoOn(long number) {
+        return LongStream.iterate(10, scale -> scale <= Numbers.MAX / number, scale -> 10 * scale)
+                .flatMap(scale -> LongStream.range(0, 10).map(digit -> number * scale + digit * (scale / 9)))
+                .anyMatch(PhoneNumbers::isValid);
+    }
+
+    /** Whether one digit fills all after the country's code, as switches write a number that they do not have. */
+    static boolean isOneDigit(long number) {
+        // The last digits settle it for nearly all numbers.
+        if (number % 1_000_000 % 111_111 != 0) {
+            return false;
+        }
+        String digits = Long.toString(number);
+        NumberingPlan plan = planOf(digits);
+        return plan != null
+                && !plan.isMadeUp(digits)
+                && digits.length() - plan.code.length() >= LEAST_REPEATS
+                && digits.chars().skip(plan.code.length()).distinct().count() == 1;
+    }
+
+    private static @Nullable NumberingPlan planOf(String digits) {
         int code = 0;
         for (int at = 0; at < Math.min(MOST_CODE_DIGITS, digits.length() - 1); at++) {
             code = 10 * code + digits.charAt(at) - '0';
-            if (CODES.get(code)) {
-                return of(code).subscriber(number, digits);
+            if (code > 0 && CODES.get(code)) {
+                return of(code);
             }
         }
-        throw new Rejected("the number does not begin with a country's code");
+        return null;
     }
 
-    public static NumberingPlan of(int code) {
+    static NumberingPlan of(int code) {
         NumberingPlan plan = BY_CODE.get(code);
         if (plan == null) {
             plan = load(code);
@@ -113,6 +167,18 @@ public record NumberingPlan(String code, String trunk, BitSet lengths) {
         String region = LIBRARY.getRegionCodeForCountryCode(code);
         String trunk =
                 LIBRARY.getSupportedRegions().contains(region) ? LIBRARY.getNddPrefixForRegion(region, true) : null;
-        return new NumberingPlan(Integer.toString(code), Objects.toString(trunk, ""), lengths);
+        String dialled = LIBRARY.getSupportedRegions().contains(region)
+                ? DefaultMetadataDependenciesProvider.getInstance()
+                        .getPhoneNumberMetadataSource()
+                        .getMetadataForRegion(region)
+                        .getNationalPrefixForParsing()
+                : "";
+        String respelt = switch (code) {
+            case PhoneNumbers.MEXICO -> "1";
+            case PhoneNumbers.BRAZIL -> dialled + "|..[689].{7}$";
+            default -> dialled.isEmpty() ? "(?!)" : dialled;
+        };
+        return new NumberingPlan(
+                Integer.toString(code), Objects.toString(trunk, ""), lengths, Pattern.compile(respelt));
     }
 }

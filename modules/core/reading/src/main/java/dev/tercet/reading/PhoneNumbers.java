@@ -30,8 +30,8 @@ public final class PhoneNumbers {
     private static final Pattern DATE =
             Pattern.compile("[0-3][0-9]-[0-3][0-9]-20[0-9]{2}|20[0-9]{2}-[01][0-9]-[0-3][0-9]");
 
-    private static final int MEXICO = 52;
-    private static final int BRAZIL = 55;
+    static final int MEXICO = 52;
+    static final int BRAZIL = 55;
     private static final Pattern OLD_MEXICAN = Pattern.compile("^1([0-9]{10})$");
     private static final Pattern OLD_BRAZILIAN = Pattern.compile("^([1-9]{2})([689][0-9]{7})$");
 
@@ -39,7 +39,7 @@ public final class PhoneNumbers {
     private static final String NOWHERE = "ZZ";
 
     /** Reads only numbers that have their plus sign. */
-    public static final PhoneNumbers INTERNATIONAL = new PhoneNumbers(NOWHERE, true);
+    private static final PhoneNumbers INTERNATIONAL = new PhoneNumbers(NOWHERE, true);
 
     /** Short codes have up to eight digits with their country code. Only a few small places have such subscribers. */
     private static final long NINE_DIGITS = 100_000_000;
@@ -62,18 +62,18 @@ public final class PhoneNumbers {
     }
 
     /** Whether switches and databases write this where they have no number. */
-    public static boolean isPlaceholder(long number) {
+    static boolean isPlaceholder(long number) {
         return Arrays.binarySearch(PLACEHOLDERS, number) >= 0;
     }
 
     /** @param number with its country code */
-    public static boolean isTooShort(long number) {
+    static boolean isTooShort(long number) {
         return number < SEVEN_DIGITS
                 || number < NINE_DIGITS && validReading(number).isEmpty();
     }
 
     /** The valid number that these digits reach after a plus sign. */
-    public static Optional<Long> validReading(long number) {
+    static Optional<Long> validReading(long number) {
         return INTERNATIONAL
                 .parse("+" + number)
                 .filter(INTERNATIONAL.library::isValidNumber)
@@ -86,12 +86,7 @@ public final class PhoneNumbers {
 
     /** Returns the country code and the national number, as digits alone. */
     public String normalise(String text) throws Rejected {
-        if (!PLAINLY_WRITTEN.matcher(text).matches()
-                && !WITH_POINTS.matcher(text).matches()) {
-            throw new Rejected("a number has only digits, a leading +, spaces, hyphens and brackets");
-        } else if (DATE.matcher(text).matches()) {
-            throw new Rejected("this looks like a date, and not like a telephone number");
-        }
+        requirePlainlyWritten(text);
         Optional<PhoneNumber> asDialled = parse(text);
         Optional<PhoneNumber> afterZeros = afterTwoZeros(text);
         if (afterZeros.isPresent()) {
@@ -119,6 +114,36 @@ public final class PhoneNumbers {
                     "may be a number in " + region + ", or an international one without its + (see --national)");
         }
         return digits(withPlus.get());
+    }
+
+    /** Those of any script, as 0 to 9. */
+    public static String digitsIn(String text) {
+        return PhoneNumberUtil.normalizeDigitsOnly(text);
+    }
+
+    /** A number that has its plus sign, without what parts its groups. */
+    public static String ungrouped(String text) throws Rejected {
+        requirePlainlyWritten(text);
+        String digits = "+" + PhoneNumberUtil.normalizeDigitsOnly(text);
+        if (!text.contains("(0)")) {
+            return digits;
+        }
+        // The zero in brackets is dialled only at home, except in a few countries such as Italy.
+        return INTERNATIONAL
+                        .parse(digits)
+                        .filter(INTERNATIONAL.library::isValidNumber)
+                        .isPresent()
+                ? digits
+                : "+" + PhoneNumberUtil.normalizeDigitsOnly(text.replace("(0)", ""));
+    }
+
+    private static void requirePlainlyWritten(String text) throws Rejected {
+        if (!PLAINLY_WRITTEN.matcher(text).matches()
+                && !WITH_POINTS.matcher(text).matches()) {
+            throw new Rejected("a number has only digits, a leading +, spaces, hyphens and brackets");
+        } else if (DATE.matcher(text).matches()) {
+            throw new Rejected("this looks like a date, and not like a telephone number");
+        }
     }
 
     /** Records have 00 for a plus sign also where a longer prefix is dialled. No country's code begins with 11, as in 0011. */

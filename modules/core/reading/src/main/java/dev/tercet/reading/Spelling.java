@@ -19,8 +19,8 @@ public final class Spelling {
     /** R writes a round id so. A larger one, or one with a capital E, is what rounding leaves of a telephone number. */
     private static final Pattern ROUND_ID = Pattern.compile("[1-9]e\\+0[5-8]|[1-9]\\.[1-9]e\\+0[78]");
 
-    /** The addresses of RFC 3261 and RFC 3966, also with a name before them. */
-    private static final Pattern ADDRESS = Pattern.compile("(?i)(?:[^<>]*<)?(?:sips?|tel):"
+    /** The addresses of RFC 3261 and RFC 3966, and of WhatsApp, also with a name before them. */
+    private static final Pattern ADDRESS = Pattern.compile("(?i)(?:[^<>]*<)?(?:sips?|tel|whatsapp):"
             + "(?<plus>\\+|%2B)?(?<number>[0-9(][0-9().-]*)(?:;[^@<>,\\s]*)?(?:@[^@<>,\\s]+)?(?:>(?:;[^<>,]*)?)?");
 
     private static final Pattern COUNTRY_OF_ADDRESS = Pattern.compile("(?i);phone-context=(?:\\+|%2B)([0-9().-]+)");

@@ -22,6 +22,7 @@ public final class SubscriberReader implements Ids {
     private static final Pattern FORMATTED =
             Pattern.compile("[0-9]+([.,'][0-9]+){1,5}([eE][+-]?[0-9]+)?|[0-9][eE][+-][0-9]+");
     private static final String OTHER_IDS = "; only if none of the ids is a telephone number, give --any-id";
+    private static final String PLACEHOLDER = "a placeholder for a withheld or unknown number" + OTHER_IDS;
 
     private final @Nullable PhoneNumbers region;
     private final SiteCountries countries;
@@ -45,6 +46,14 @@ public final class SubscriberReader implements Ids {
     /** @param field text, its UTF-8 bytes, or a whole number; null if it is missing */
     @Override
     public long read(@Nullable Object field) throws Rejected {
+        long subscriber = spelt(field);
+        if (isTelephone && NumberingPlan.isOneDigit(subscriber)) {
+            throw new Rejected(PLACEHOLDER);
+        }
+        return subscriber;
+    }
+
+    private long spelt(@Nullable Object field) throws Rejected {
         String text = text(field);
         long number = digits(text);
         if (number < 0) {
@@ -60,7 +69,8 @@ public final class SubscriberReader implements Ids {
         }
         boolean hasPlus = text.charAt(0) == '+';
         if (number < 0 && hasPlus && isTelephone) {
-            return checked(digits(PhoneNumbers.INTERNATIONAL.normalise(text)));
+            // How the digits are grouped makes no difference.
+            return spelt(PhoneNumbers.ungrouped(text));
         } else if (number < 0) {
             throw notDigits(text, isTelephone ? "without --region, a number has only digits and a leading +" : RANGE);
         } else if (text.charAt(hasPlus ? 1 : 0) == '0') {
@@ -141,7 +151,7 @@ public final class SubscriberReader implements Ids {
 
     private static void requireNoPlaceholder(long number) throws Rejected {
         if (PhoneNumbers.isPlaceholder(number)) {
-            throw new Rejected("a placeholder for a withheld or unknown number" + OTHER_IDS);
+            throw new Rejected(PLACEHOLDER);
         }
     }
 

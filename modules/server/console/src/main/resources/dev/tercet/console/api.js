@@ -57,6 +57,8 @@ export function send(method, path, body) {
   return exchange(path, {method, body: JSON.stringify(body)}, TIMEOUT_MS).finally(() => changesUnderWay--);
 }
 
+export const upload = (path, file) => exchange(path, {method: 'POST', body: file, type: 'text/csv'}, TIMEOUT_MS);
+
 /** The rows of a listing's every page, at one T. `onPage` is told how many there are so far, and may throw to give up. */
 export async function askAll(path, field, at, onPage) {
   const rows = [];
@@ -70,13 +72,13 @@ export async function askAll(path, field, at, onPage) {
   return rows;
 }
 
-async function exchange(url, request, timeoutMs) {
+async function exchange(url, {type = 'application/json', ...request}, timeoutMs) {
   let response, body;
   await renewIfDue();
   try {
     response = await fetch(url, {
       ...request,
-      headers: {Authorization: `Bearer ${token()}`, ...(request.body && {'Content-Type': 'application/json'})},
+      headers: {Authorization: `Bearer ${token()}`, ...(request.body && {'Content-Type': type})},
       cache: 'no-store',
       signal: AbortSignal.timeout(timeoutMs),
     });

@@ -12,6 +12,7 @@ import {dateTime, explain, explainChange, minute, notRefreshed, phone, plural, w
 
 const EVERY_MS = 10_000;
 const MAX_NOTE_LENGTH = 200;
+const SHOWN_OF_FILE = 8;
 
 const LISTS = {
   watch: {title: 'Watch-list', verb: 'Watch', other: 'allow', effect: 'One of these raises an alert with one sudden triangle, or when as many as its threshold close within an hour.'},
@@ -70,6 +71,8 @@ const listTitle = name => LISTS[name].title.toLowerCase();
 
 const origin = ({author, stamp, note}) => `${author} added it on ${dateTime(stamp)}${note ? `, with the reason “${note}”` : ''}.`;
 
+const replacesOwn = (entry, note) => note && entry?.note && entry.note !== note && entry.author === me() && !entry.note.includes('\n');
+
 /** Returns whether the number and its note are now on the list. */
 async function add(name, number, note = '', remark = '', threshold = undefined) {
   const entries = await entriesOf(number);
@@ -84,8 +87,7 @@ async function add(name, number, note = '', remark = '', threshold = undefined) 
       + `${origin(opposite)} Take it off that list first.`, 'problem');
     return false;
   }
-  const replacesOwn = note && same?.note && same.note !== note && same.author === me() && !same.note.includes('\n');
-  if (replacesOwn && !await agree(`${origin(same)} Replace that reason?`, {yes: 'Replace it', no: 'Keep it'})) return false;
+  if (replacesOwn(same, note) && !await agree(`${origin(same)} Replace that reason?`, {yes: 'Replace it', no: 'Keep it'})) return false;
   return change(name, 'PUT', number, note || threshold ? {note, threshold} : undefined,
     same ? `Already listed: ${phone(number)} is on the ${listTitle(name)}. Your ${note ? 'reason' : 'threshold'} is saved.` : `${phone(number)} is on the ${listTitle(name)}.${remark}`);
 }
@@ -139,6 +141,18 @@ const row = (name, {subscriber, author, stamp, note, threshold}) => element('li'
   element('time', {title: dateTime(stamp)}, minute(stamp)),
   button('Remove', () => remove(name, subscriber), {ariaLabel: `Remove ${phone(subscriber)}`}));
 
+/** The question before a file is added. It says what the form says of a single number. */
+function aboutFile(name, fileName, entries) {
+  const numbersOf = some => [...new Set(some.map(entry => entry.subscriber))];
+  const shown = numbers => `${numbers.slice(0, SHOWN_OF_FILE).map(phone).join(', ')}${numbers.length > SHOWN_OF_FILE ? ` and ${whole(numbers.length - SHOWN_OF_FILE)} more` : ''}`;
+  const all = numbersOf(entries);
+  const replaced = numbersOf(entries.filter(({subscriber, note}) => replacesOwn(known[name].entries.get(subscriber), note)));
+  const opposed = all.filter(number => known[LISTS[name].other].entries.has(number));
+  return `Put ${plural(all.length, 'number')} from ${fileName} on the ${listTitle(name)}? ${shown(all)}.`
+    + (replaced.length ? ` This replaces your earlier reason for ${shown(replaced)}.` : '')
+    + (opposed.length ? ` The ${listTitle(LISTS[name].other)} has ${shown(opposed)}, and an allowed number is never watched.` : '');
+}
+
 /** `about` gives the note and the threshold that have been typed. They apply to every number that has no reason of its own. */
 function fileButton(name, about) {
   const file = element('input', {type: 'file', accept: '.csv,.tsv,.txt', hidden: true, ariaLabel: 'File of numbers'});
@@ -147,14 +161,13 @@ function fileButton(name, about) {
     const {numbers, problem} = await readNumberFile(chosen);
     file.value = '';
     if (problem) {
-      toast(`Nothing was added: ${problem}.`, 'problem');
+      toast(`Nothing was added: ${problem}`, 'problem');
       return;
     }
-    const bare = numbers.filter(({subscriber}) => /^[1-9]\d*$/.test(subscriber)).length;
-    const question = `Put ${plural(numbers.length, 'number')} from ${chosen.name} on the ${listTitle(name)}?`
-      + (bare ? ` ${whole(bare)} of them have no +, and must begin with their country code.` : '');
-    if (!await agree(question, {yes: 'Add them', no: 'Not now'})) return;
-    await change(name, 'POST', null, {numbers: numbers.map(entry => ({...about(), ...entry}))}, `The file’s numbers are on the ${listTitle(name)}.`);
+    const {note, threshold} = about();
+    const entries = numbers.map(entry => ({subscriber: entry.subscriber, note: entry.note ?? note, threshold: name === 'watch' ? entry.threshold ?? threshold : undefined}));
+    if (!await entriesOf() || !await agree(aboutFile(name, chosen.name, entries), {yes: 'Add them', no: 'Not now'})) return;
+    await change(name, 'POST', null, {numbers: entries}, `The file’s numbers are on the ${listTitle(name)}.`);
   };
   return element('span', {}, file, button('File…', () => file.click(), {title: 'One number on each line, or CSV with a column named number'}));
 }

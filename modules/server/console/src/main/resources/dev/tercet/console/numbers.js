@@ -1,7 +1,6 @@
 // Numbers as analysts type or paste them. The node reads them, since it knows every country's numbering plan.
-/* global d3 */
 
-import {ask, get} from './api.js';
+import {ask, get, upload} from './api.js';
 import {agree} from './dom.js';
 import {explain, phone} from './words.js';
 
@@ -9,8 +8,6 @@ import {explain, phone} from './words.js';
 const MAX_LENGTH = 100;
 const MAX_NUMBERS = 100;
 const MAX_FILE_BYTES = 3e6;
-const NUMBER_COLUMN = /^(((tele)?phone[ _-]?)?numbers?|subscribers?|msisdns?|(tele)?phones?)$/i;
-const NOTE_COLUMN = /^(notes?|reasons?|comments?|why)$/i;
 
 /** Such numbers, like 112, have no country code. */
 const LARGEST_SHORT_CODE = 9_999;
@@ -49,17 +46,15 @@ async function isMeant({subscriber, international}, typed) {
       {yes: `Use ${phone(subscriber)}`, no: 'Add the country code'});
 }
 
-/** The {numbers} of a file, each as {subscriber, note} in the text that it has, or its {problem}. The node reads the text. */
+/** The {numbers} of a file, each as {subscriber, note, threshold}, or its {problem}. The node reads it as the command would. */
 export async function readNumberFile(file) {
-  if (file.size > MAX_FILE_BYTES) return {problem: 'the file is too large for a list'};
-  const text = (await file.text()).trim();
-  const delimiter = text.match(/^[^\r\n]*?([,;\t|])/)?.[1] ?? ',';
-  const rows = d3.dsvFormat(delimiter).parseRows(text).map(row => row.map(field => field.trim())).filter(row => row.some(Boolean));
-  const [numbers, notes] = [NUMBER_COLUMN, NOTE_COLUMN].map(name => rows[0]?.findIndex(field => name.test(field)) ?? -1);
-  if (numbers < 0 && rows.some(row => row.slice(1).some(Boolean))) return {problem: 'a file of several columns needs a header, with one named number'};
-  const found = numbers < 0 ? rows.map(([subscriber]) => ({subscriber}))
-    : rows.slice(1).map(row => ({subscriber: row[numbers] ?? '', ...(row[notes] && {note: row[notes]})}));
-  return found.length ? {numbers: found} : {problem: 'the file has no numbers'};
+  if (file.size > MAX_FILE_BYTES) return {problem: 'the file is too large for a list.'};
+  try {
+    return await upload('/v1/written-numbers', file);
+  } catch (problem) {
+    if (!['bad_record', 'bad_request'].includes(problem.code)) return {problem: explain(problem)};
+    return {problem: `${problem.message}.${/ --[a-z]/.test(problem.message) ? ' Such options belong to the command “tercet list”.' : ''}`};
+  }
 }
 
 /** The field's form must be `novalidate`, or the message would also stop the next try. */

@@ -10,6 +10,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.NumberingPlan;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -52,12 +53,14 @@ final class AlertEndpoints {
     }
 
     private final Alerts alerts;
+    private final OtherSpellings spellings;
     private final AuditLog audit;
     private final TurnQuota requests;
     private final long waitMs;
 
-    AlertEndpoints(Alerts alerts, AuditLog audit, Metrics metrics, Limits limits) {
+    AlertEndpoints(Alerts alerts, OtherSpellings spellings, AuditLog audit, Metrics metrics, Limits limits) {
         this.alerts = alerts;
+        this.spellings = spellings;
         this.audit = audit;
         this.requests =
                 new TurnQuota("requests about alerts", metrics.quota("alerts", limits.questions()), TURNS_PER_ANALYST);
@@ -109,6 +112,7 @@ final class AlertEndpoints {
         if (filter.member() != null) {
             // That a number has no alert says something about it too.
             audit.lookUp(exchange.token(), exchange.client(), "alerts", List.of(filter.member()));
+            spellings.requireNoneMissed(List.of(filter.member()));
         }
         Alerts.Page page = alerts.list(filter, limit(given), emptyAsNull(given.text("cursor")));
         record(exchange, page.alerts());
@@ -171,6 +175,7 @@ final class AlertEndpoints {
         Map<String, String> fields = fields(body, "members", "note", "edit_id");
         String key = emptyAsNull(fields.getOrDefault("edit_id", exchange.header("Idempotency-Key")));
         audit.recordWithinQuota(exchange.token(), exchange.client(), "open case", members);
+        spellings.requireSaved(members);
         return shown(
                 exchange,
                 alerts.open(
@@ -202,6 +207,7 @@ final class AlertEndpoints {
     private Object add(Exchange exchange, ListName list, List<Alerts.Addition> additions) {
         List<Long> numbers = additions.stream().map(Alerts.Addition::subscriber).toList();
         audit.recordWithinQuota(exchange.token(), exchange.client(), "add to " + id(list), numbers);
+        spellings.requireSaved(numbers);
         return shown(exchange, alerts.addAll(list, additions, exchange.token().name()));
     }
 
@@ -215,7 +221,15 @@ final class AlertEndpoints {
     private Object remove(Exchange exchange, ListName list) {
         long number = exchange.parameters().subscriber("number");
         audit.recordWithinQuota(exchange.token(), exchange.client(), "remove from " + id(list), List.of(number));
+        long saved = NumberingPlan.saved(number);
+        if (saved != number && isListed(list, saved) && !isListed(list, number)) {
+            OtherSpellings.refuse(List.of(number), "nothing was removed, because the list has another spelling");
+        }
         return shown(exchange, alerts.remove(list, number));
+    }
+
+    private boolean isListed(ListName list, long number) {
+        return alerts.numbers(list).numbers().stream().anyMatch(entry -> entry.subscriber() == number);
     }
 
     private Object setWebhook(Exchange exchange, Parameters given) throws IOException {

@@ -45,6 +45,7 @@ final class AnswerEndpoints {
 
     private final Answers answers;
     private final Alerts alerts;
+    private final OtherSpellings spellings;
     private final Floors floors;
     private final ReadAudit audit;
     private final Quota questions;
@@ -56,6 +57,7 @@ final class AnswerEndpoints {
     AnswerEndpoints(Backend backend, Floors floors, ReadAudit audit, Metrics metrics, Limits limits) {
         this.answers = backend.answers();
         this.alerts = backend.alerts();
+        this.spellings = new OtherSpellings(answers);
         this.floors = floors;
         this.audit = audit;
         this.shared = new SharedLookUps(answers::placeOf, answers::subscribers, SharedLookUps::pause);
@@ -132,10 +134,22 @@ final class AnswerEndpoints {
             Parameters given = exchange.parameters();
             String cursor = given.text("cursor");
             // A later page is at its cursor's moment, but a cursor such as 2/8 begins a share of an export.
-            return cursor == null || cursor.isEmpty() || cursor.contains("/")
-                    ? floors.ask(exchange.token(), moment, when -> question.ask(exchange, given, when))
-                    : question.ask(exchange, given, moment);
+            if (cursor != null && !cursor.isEmpty() && !cursor.contains("/")) {
+                return question.ask(exchange, given, moment);
+            }
+            return floors.ask(exchange.token(), moment, when -> {
+                Answers.Answer answer = question.ask(exchange, given, when);
+                spellings.requireNoneMissed(named(given), when);
+                return answer;
+            });
         }
+    }
+
+    /** The history of number 0 is the whole graph's. */
+    private static List<Long> named(Parameters given) {
+        return given.has("number") && !"0".equals(given.text("number"))
+                ? List.of(given.subscriber("number"))
+                : given.subscribers("numbers");
     }
 
     private Answers.Answer subscribers(Exchange exchange, Parameters given, Moment moment) {
@@ -317,7 +331,7 @@ final class AnswerEndpoints {
     }
 
     private Answers.Answer history(Exchange exchange, Parameters given, Moment moment) {
-        long number = given.has("number") && !"0".equals(given.text("number")) ? given.subscriber("number") : 0;
+        long number = named(given).stream().findFirst().orElse(0L);
         // The window has no limit here, because the global count keeps all of its history.
         int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);
         int points = given.count("points", POINTS, Answers.MAX_LIMIT);

@@ -93,12 +93,13 @@ public final class ApiServer implements AutoCloseable {
         Floors floors = new Floors();
         routes.addAll(new AnswerEndpoints(backend, floors, reads, metrics, limits).routes());
         routes.add(new SignInEndpoint(gate).route());
-        routes.add(WrittenNumber.route());
-        routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
+        routes.addAll(WrittenNumber.routes(status));
+        OtherSpellings spellings = new OtherSpellings(backend.answers());
+        routes.addAll(new AlertEndpoints(backend.alerts(), spellings, audit, metrics, limits).routes());
         watches = new WatchEndpoint(backend.answers(), floors, status, reads, metrics, limits);
         routes.add(watches.route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
-        routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), audit).routes());
+        routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), spellings, audit).routes());
         routes.addAll(new TokenEndpoints(backend.operations(), gate, audit, metrics).routes());
 
         server = new Server(threads());

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Erasure and retention. It is for operators, but a producer may ask when the last erasure was. */
-record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
+record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings, AuditLog audit) {
     private static final String SUBSCRIBER = "/v1/subscribers/{number}";
     private static final String ERASURES = "/v1/erasures";
     private static final String RETENTION = "/v1/retention";
@@ -51,13 +51,20 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
     /** The audit log comes first, so that nothing is erased without a line in it. */
     private void erase(Exchange exchange, List<Long> numbers) throws IOException {
         audit.record(exchange.token(), exchange.client(), "erase", numbers);
+        List<Long> inDoubt = spellings.notEnoughToErase(numbers);
         exchange.mayBeSaved(true);
+        Privacy.Receipt receipt;
         try {
-            exchange.reply(privacy.erase(numbers));
+            receipt = privacy.erase(numbers);
         } catch (TercetException e) {
             exchange.mayBeSaved(e.code().mayHaveLanded());
             throw e;
         }
+        OtherSpellings.refuse(
+                inDoubt,
+                "these digits are erased with the stamp " + receipt.stamp()
+                        + ", but not their other spellings; erase those too if they are meant");
+        exchange.reply(receipt);
     }
 
     private void eraseFromAlerts(Exchange exchange) throws IOException {

@@ -76,6 +76,7 @@ final class WatchEndpoint implements AutoCloseable {
                 : Parameters.parse("Last-Event-ID", lastId, 0, Long.MAX_VALUE);
         try (Quota.Share _ = watchers.take(exchange.token().id(), 1 + numbers.size() / NUMBERS_PER_WATCHER)) {
             audit.lookUp(exchange, "watch", numbers);
+            new OtherSpellings(answers).requireNoneMissed(numbers);
             // The ticker's last count may be older than an answer that the client has had, so the first is asked for
             // anew. Without a quorum it may be older too, so it is local only if the client has asked for that.
             Ticker.Reading<Answers.Count> first = new Ticker.Reading<>(

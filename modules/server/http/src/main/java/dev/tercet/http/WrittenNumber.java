@@ -1,13 +1,22 @@
 package dev.tercet.http;
 
-import com.google.i18n.phonenumbers.NumberParseException;
-import com.google.i18n.phonenumbers.PhoneNumberUtil;
-import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
 import dev.tercet.api.Role;
+import dev.tercet.api.Status;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import dev.tercet.reading.NumberFile;
+import dev.tercet.reading.NumberingPlan;
+import dev.tercet.reading.PhoneNumbers;
+import dev.tercet.reading.Rejected;
+import dev.tercet.reading.SiteCountries;
+import dev.tercet.reading.SubscriberReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +47,28 @@ record WrittenNumber(
     private static final Pattern OPTIONAL_ZERO = Pattern.compile("(?U)\\(\\s*0\\s*\\)");
 
     private static final int QUOTED_LENGTH = 40;
+    private static final int MAX_FILE_BYTES = 3 << 20;
 
-    static Route route() {
-        return Route.get(
-                        "/v1/written-number",
-                        exchange -> exchange.reply(read(
-                                Objects.requireNonNullElse(exchange.parameters().text("text"), ""))),
-                        Role.ANALYST)
-                .taking("text");
+    static List<Route> routes(RecentStatus status) {
+        return List.of(
+                Route.get(
+                                "/v1/written-number",
+                                exchange -> exchange.reply(read(Objects.requireNonNullElse(
+                                        exchange.parameters().text("text"), ""))),
+                                Role.ANALYST)
+                        .taking("text"),
+                Route.post("/v1/written-numbers", exchange -> readFile(exchange, status), Role.ANALYST)
+                        .reading(MAX_FILE_BYTES));
+    }
+
+    private static void readFile(Exchange exchange, RecentStatus recent) throws IOException {
+        InputStream file = new ByteArrayInputStream(exchange.json());
+        Status status = recent.get()
+                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "this node does not know its site yet"));
+        SiteCountries countries =
+                SiteCountries.of(status.site(), Objects.requireNonNullElse(status.sites(), List.of()));
+        exchange.reply(Map.of(
+                "numbers", NumberFile.read(() -> "the file", file, null, SubscriberReader.international(countries))));
     }
 
     static WrittenNumber read(String text) {
@@ -54,18 +77,19 @@ record WrittenNumber(
             throw Parameters.bad("give one number, with no letters, extension or decimals");
         }
         String written = parts.group("number").strip();
-        boolean prefixed = parts.group("plus") != null
-                || PhoneNumberUtil.normalizeDigitsOnly(written).startsWith("00");
+        boolean prefixed =
+                parts.group("plus") != null || PhoneNumbers.digitsIn(written).startsWith("00");
         boolean unbroken = written.chars().allMatch(Character::isDigit);
         long all = digits(written);
         long withoutZero = digits(OPTIONAL_ZERO.matcher(written).replaceFirst(""));
         // The zero in brackets is dialled only at home, except in a few countries such as Italy.
-        Optional<Long> planned = inPlan(withoutZero).or(() -> inPlan(all));
-        long subscriber = planned.orElse(withoutZero);
+        long dialled = PhoneNumbers.isValid(NumberingPlan.saved(all)) ? all : withoutZero;
+        long subscriber = NumberingPlan.saved(dialled);
+        boolean valid = PhoneNumbers.isValid(subscriber);
         return new WrittenNumber(
                 subscriber,
-                planned.isPresent(),
-                prefixed || (unbroken && planned.isPresent() && subscriber == all),
+                valid,
+                prefixed || (unbroken && valid && subscriber == all),
                 unbroken && subscriber != all ? all : null);
     }
 
@@ -84,25 +108,19 @@ record WrittenNumber(
         if (!read.international) {
             throw Parameters.bad(quoted + " may lack its country code; write it with a +");
         }
-        return read.subscriber;
+        try {
+            return SubscriberReader.international(SiteCountries.NONE).read("+" + read.subscriber);
+        } catch (Rejected e) {
+            throw Parameters.bad(
+                    quoted + " is no subscriber's number, and another id is given as an integer: " + e.reason());
+        }
     }
 
     private static long digits(String written) {
-        String digits = PhoneNumberUtil.normalizeDigitsOnly(written).replaceFirst("^00", "");
+        String digits = PhoneNumbers.digitsIn(written).replaceFirst("^00", "");
         if (!digits.matches("[1-9]\\d{0,17}") || Long.parseLong(digits) > Numbers.MAX) {
             throw Parameters.bad("give up to 15 digits, starting with the country code");
         }
         return Long.parseLong(digits);
-    }
-
-    private static Optional<Long> inPlan(long digits) {
-        PhoneNumberUtil library = PhoneNumberUtil.getInstance();
-        try {
-            return Optional.of(library.parse("+" + digits, null))
-                    .filter(library::isValidNumber)
-                    .map(number -> Long.parseLong(library.format(number, PhoneNumberFormat.E164)));
-        } catch (NumberParseException e) {
-            return Optional.empty();
-        }
     }
 }

@@ -50,6 +50,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile long spentBeforeLookUpMillis;
     volatile long spentBeforeSaveMillis;
     volatile boolean talliesReachable = true;
+    volatile Set<Long> withoutContacts = Set.of();
     volatile boolean ready = true;
     volatile String nextTriangles = "more";
 
@@ -151,7 +152,9 @@ final class FakeCluster implements Ingest, Answers, Operations {
         return new Subscribers(
                 at,
                 numbers.stream()
-                        .map(number -> new Subscriber(number, at + number, number < 0 ? 5 : 4, 0.5))
+                        .map(number -> withoutContacts.contains(number)
+                                ? new Subscriber(number, 0, 0, 0)
+                                : new Subscriber(number, at + number, number < 0 ? 5 : 4, 0.5))
                         .toList());
     }
 

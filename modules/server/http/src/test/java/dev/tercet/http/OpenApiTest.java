@@ -27,6 +27,7 @@ class OpenApiTest extends Served {
     private static final Map<String, String> BODIES = Map.of(
             "POST /v1/draft-keys/{folder}", "{\"key\":\"" + "7".repeat(64) + "\"}",
             "POST /v1/alerts", "{\"members\": [7]}",
+            "POST /v1/written-numbers", "+4791234567",
             "POST /v1/lists/watch", "{\"numbers\": [7]}",
             "POST /v1/lists/allow", "{\"numbers\": [7]}");
 

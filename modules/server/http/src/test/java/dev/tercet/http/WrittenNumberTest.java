@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.model.ErrorCode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WrittenNumberTest {
@@ -68,5 +69,16 @@ class WrittenNumberTest {
             })
     void refusesWhatCouldBecomeSomebodyElsesNumber(String text) {
         assertThatThrownBy(() -> WrittenNumber.read(text)).hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+    }
+
+    @ParameterizedTest
+    @CsvFileSource(files = "../../core/reading/src/test/resources/spellings.tsv", delimiter = '\t')
+    void aListGetsTheSubscriberThatARecordWould(String written, String saved) {
+        if (saved.equals("refused") || written.matches("(sip|whatsapp):.*")) {
+            assertThatThrownBy(() -> WrittenNumber.readWithoutDoubt(written))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+        } else {
+            assertThat(WrittenNumber.readWithoutDoubt(written)).hasToString(saved);
+        }
     }
 }

@@ -46,7 +46,7 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
     private static final Pattern TIME_OF_DAY = Pattern.compile(
             "(?i)(?:(?<=\\d)T|[ _]|(?<=\\d{4}):)(\\d{1,2})([:.])(\\d\\d)(?:\\2\\d\\d(?:[.,:]\\d+)?)?(?!\\d)"
                     // A lone capital may be a military zone.
-                    + "(?: ?([ap](?=\\.?m\\b)|(?-i:[ap])\\b)(?:\\.?m\\.?)?)?");
+                    + "(?: ?([ap](?=(?:\\. ?)?m\\b)|(?-i:[ap])\\b)(?:(?:\\. ?)?m\\.?)?)?");
     private static final Pattern DATE_LAST = Pattern.compile(
             "(?i)^(\\d{1,2}:\\d\\d.*?),? ((?:(?:mon|tue|wed|thu|fri|sat|sun)\\w*,? )?\\w+[ ./-]\\w+,?[ ./-]\\d+)$");
     private static final Pattern SHORT_YEAR_FIRST =
@@ -54,28 +54,33 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
     private static final Pattern ZONE = Pattern.compile(
             "(?i) ?(?:(?:UTC|GMT)? ?([+-])(\\d{1,2})(?::?(\\d\\d))?(?: ?[\\[(].*[\\])]| [A-Z]{3,5})?|([A-Z][\\w/+-]*))?( \\d{4})?");
 
-    /** Hours ahead of UTC. Others, such as CST, IST and BST, name several zones. */
-    private static final Map<String, Integer> ABBREVIATIONS = Map.ofEntries(
-            Map.entry("Z", 0),
-            Map.entry("UTC", 0),
-            Map.entry("UT", 0),
-            Map.entry("GMT", 0),
-            Map.entry("WET", 0),
-            Map.entry("WEST", 1),
-            Map.entry("CET", 1),
-            Map.entry("CEST", 2),
-            Map.entry("MET", 1),
-            Map.entry("MEST", 2),
-            Map.entry("MEZ", 1),
-            Map.entry("MESZ", 2),
-            Map.entry("EET", 2),
-            Map.entry("EEST", 3),
-            Map.entry("EST", -5),
-            Map.entry("EDT", -4),
-            Map.entry("PDT", -7),
-            Map.entry("BRT", -3),
-            Map.entry("SGT", 8),
-            Map.entry("JST", 9));
+    private static final Pattern WEEKDAY = Pattern.compile("(?i)^(mon|tue|wed|thu|fri|sat|sun)\\p{L}*\\.?,? ");
+
+    /** @param home a zone that has this name for part of the year or all of it */
+    private record Abbreviation(ZoneOffset offset, ZoneId home) {}
+
+    /** Others, such as CST, IST and BST, name several zones. */
+    private static final Map<String, Abbreviation> ABBREVIATIONS = Map.ofEntries(
+            abbreviation("Z", 0, "UTC"),
+            abbreviation("UTC", 0, "UTC"),
+            abbreviation("UT", 0, "UTC"),
+            abbreviation("GMT", 0, "UTC"),
+            abbreviation("WET", 0, "Europe/Lisbon"),
+            abbreviation("WEST", 1, "Europe/Lisbon"),
+            abbreviation("CET", 1, "Europe/Berlin"),
+            abbreviation("CEST", 2, "Europe/Berlin"),
+            abbreviation("MET", 1, "Europe/Berlin"),
+            abbreviation("MEST", 2, "Europe/Berlin"),
+            abbreviation("MEZ", 1, "Europe/Berlin"),
+            abbreviation("MESZ", 2, "Europe/Berlin"),
+            abbreviation("EET", 2, "Europe/Athens"),
+            abbreviation("EEST", 3, "Europe/Athens"),
+            abbreviation("EST", -5, "America/New_York"),
+            abbreviation("EDT", -4, "America/New_York"),
+            abbreviation("PDT", -7, "America/Los_Angeles"),
+            abbreviation("BRT", -3, "America/Sao_Paulo"),
+            abbreviation("SGT", 8, "Asia/Singapore"),
+            abbreviation("JST", 9, "Asia/Tokyo"));
 
     /** By their names in capitals, as Oracle writes them. */
     private static final Map<String, String> ZONES = ZoneId.getAvailableZoneIds().stream()
@@ -112,7 +117,7 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
         if (text.isEmpty()) {
             throw new Rejected("the time is missing");
         }
-        text = DATE_LAST.matcher(text).replaceFirst("$2 $1");
+        text = WEEKDAY.matcher(DATE_LAST.matcher(text).replaceFirst("$2 $1")).replaceFirst("");
         if (order == CallDates.Order.YMD && SHORT_YEAR_FIRST.matcher(text).matches()) {
             text = "20" + text;
         }
@@ -179,9 +184,15 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
             return inZone(local, zone);
         }
         String name = written.group(4).toUpperCase(Locale.ROOT);
-        Integer hours = ABBREVIATIONS.get(name);
-        if (hours != null) {
-            return local.toInstant(ZoneOffset.ofHours(hours));
+        Abbreviation known = ABBREVIATIONS.get(name);
+        if (known != null) {
+            // Many programs write the name of winter or of summer all year, and mean the time on the wall.
+            if (Stream.concat(Stream.of(known.home), Stream.ofNullable(zone))
+                    .noneMatch(one -> one.getRules().isValidOffset(local, known.offset))) {
+                throw new Rejected("the zone's name after the time belongs to another season, so the time has two"
+                        + " readings; write its offset, or give --time-zone with that name's offset if it is meant");
+            }
+            return local.toInstant(known.offset);
         } else if (name.contains("/")) {
             return inZone(local, ZoneId.of(ZONES.getOrDefault(name, name)));
         }
@@ -198,6 +209,10 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
                             + " that short name at that time, as America/Chicago has CST");
         }
         return named.getFirst();
+    }
+
+    private static Map.Entry<String, Abbreviation> abbreviation(String name, int hours, String home) {
+        return Map.entry(name, new Abbreviation(ZoneOffset.ofHours(hours), ZoneId.of(home)));
     }
 
     private static ZoneOffset offsetOf(Matcher written) throws Rejected {

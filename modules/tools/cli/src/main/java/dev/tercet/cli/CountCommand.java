@@ -117,10 +117,11 @@ final class CountCommand implements Callable<Void> {
         }
         Graph.Builder edges = new Graph.Builder();
         Rejects rejects = files.openRejects(true);
-        LongFunction<Object> names = read(edges, rejects);
+        GraphIds ids = read(edges, rejects);
+        LongFunction<Object> names = ids::written;
         rejects.report(output);
         files.requireNoneMisread();
-        Graph graph = edges.build();
+        Graph graph = ids.spelling().map(edges::respelt).orElse(edges).build();
         if (perVertex != null) {
             write(graph.byId().map(row -> new Vertex(row, names)), perVertex);
         }
@@ -142,7 +143,7 @@ final class CountCommand implements Callable<Void> {
         output.print(result, () -> describe(result));
     }
 
-    private LongFunction<Object> read(Graph.Builder edges, Rejects rejects) throws IOException {
+    private GraphIds read(Graph.Builder edges, Rejects rejects) throws IOException {
         long size = files.totalBytes();
         try (rejects;
                 JobProgress progress = new JobProgress(

@@ -8,13 +8,14 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.reading.Lines;
-import dev.tercet.reading.PhoneNumbers;
+import dev.tercet.reading.NumberingPlan;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -127,43 +129,47 @@ final class EraseCommand implements Callable<Integer> {
                             + " newer than the erasure, so they were left in the graph: " + inUse
                             + ". Erase those that are not in use with `tercet erase NUMBER`");
         }
-        requireNoOtherSpelling(client, numbers);
         return 0;
-    }
-
-    /** A file's +4402079460958 is saved as 442079460958. That may as well be another id, so it is not erased unasked. */
-    private static void requireNoOtherSpelling(TercetClient client, List<Long> erased) {
-        Set<Long> all = Set.copyOf(erased);
-        List<Long> left = erased.stream()
-                .flatMap(number -> PhoneNumbers.validReading(number).stream())
-                .filter(other -> !all.contains(other))
-                .filter(other -> client.subscriber(other, Moment.LATEST)
-                                .subscribers()
-                                .getFirst()
-                                .contacts()
-                        > 0)
-                .toList();
-        if (!left.isEmpty()) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "some of the numbers have a national prefix after their country code, which files and Kafka drop. These"
-                            + " are still in the graph, so erase them too if they are meant: " + left);
-        }
     }
 
     /** Each order waits until the last has been counted, so that a long file cannot hold T back. */
     private Result erase(TercetClient client, List<Long> numbers) {
         Result result = new Result(0, 0, 0);
-        for (int from = 0; from < numbers.size(); from += NUMBERS_AT_A_TIME) {
-            if (from > 0) {
-                output.note(Words.number(from) + " of " + Words.number(numbers.size()) + " are saved...");
+        List<String> missed = new ArrayList<>();
+        for (List<Long> order : orders(numbers)) {
+            if (result.subscribers > 0) {
+                output.note(Words.number(result.subscribers) + " of " + Words.number(numbers.size()) + " are saved...");
                 awaitWatermark(client, result.done);
             }
-            int to = Math.min(numbers.size(), from + NUMBERS_AT_A_TIME);
-            Privacy.Receipt receipt = client.erase(numbers.subList(from, to));
-            result = new Result(to, from == 0 ? receipt.stamp() : result.stamp, receipt.end());
+            int saved = result.subscribers + order.size();
+            try {
+                Privacy.Receipt receipt = client.erase(order);
+                result = new Result(saved, result.stamp == 0 ? receipt.stamp() : result.stamp, receipt.end());
+            } catch (TercetException e) {
+                // The node has saved the order, and names the spellings that it left. The others must not wait for
+                // that.
+                if (e.code() != ErrorCode.CONFLICT || order.stream().allMatch(one -> NumberingPlan.saved(one) == one)) {
+                    throw e;
+                }
+                missed.add(e.getMessage());
+                result = new Result(saved, result.stamp, result.done);
+            }
+        }
+        if (!missed.isEmpty()) {
+            throw new TercetException(ErrorCode.CONFLICT, String.join("\n", missed));
         }
         return result;
+    }
+
+    /** The spellings of one number go together, since the node would otherwise miss one of them. */
+    private static List<List<Long>> orders(List<Long> numbers) {
+        return numbers.stream()
+                .collect(Collectors.groupingBy(NumberingPlan::saved, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .gather(Gatherers.windowFixed(NUMBERS_AT_A_TIME))
+                .map(people -> people.stream().flatMap(List::stream).toList())
+                .toList();
     }
 
     /** Gives up only if T stands still. */

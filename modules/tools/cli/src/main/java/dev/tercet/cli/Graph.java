@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,6 +42,22 @@ final class Graph {
         Graph build() {
             addPending();
             return new Graph(this);
+        }
+
+        /** The same edges, where ids that get the same spelling are one vertex. */
+        Builder respelt(LongUnaryOperator spelling) {
+            addPending();
+            long[] spelt = LongStream.of(ids.toArray()).map(spelling).toArray();
+            if (Arrays.equals(spelt, ids.toArray())) {
+                return this;
+            }
+            Builder merged = new Builder();
+            LongStream.of(spelt).forEach(merged::indexOf);
+            merged.selfLoops = selfLoops;
+            for (int i = 0; i < ends.size(); i += 2) {
+                merged.add(spelt[ends.get(i)], spelt[ends.get(i + 1)]);
+            }
+            return merged;
         }
 
         private void addPending() {

@@ -13,6 +13,8 @@ import java.math.BigInteger;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,7 @@ final class GraphIds implements Ids {
 
     private final boolean asWritten;
     private boolean hasNames;
+    private boolean hasTelephoneNumbers;
     private boolean hasIntegers;
     private boolean hasNegative;
     private boolean hasUnsigned;
@@ -105,7 +108,7 @@ final class GraphIds implements Ids {
             if (INTEGER.matcher(text).matches()) {
                 id = wide(new BigInteger(text));
             } else if (text.startsWith("+")) {
-                id = Long.parseLong(PhoneNumbers.INTERNATIONAL.normalise(text));
+                id = NumberingPlan.subscriber(SubscriberReader.digits(PhoneNumbers.ungrouped(text)));
             } else {
                 throw SubscriberReader.notDigits(
                         text,
@@ -114,6 +117,7 @@ final class GraphIds implements Ids {
             }
         }
         if (text.startsWith("+") && id >= LEAST_WITH_TRUNK && id <= Numbers.MAX) {
+            hasTelephoneNumbers = true;
             id = NumberingPlan.subscriber(id);
         }
         requireOneSpelling(text);
@@ -124,6 +128,16 @@ final class GraphIds implements Ids {
     @Override
     public boolean areAsWritten() {
         return asWritten;
+    }
+
+    /**
+     * Once an id has had a plus sign, the ids are telephone numbers, and those without one are spelt in the same way.
+     * Empty if the ids stand as they were read.
+     */
+    Optional<LongUnaryOperator> spelling() {
+        return hasTelephoneNumbers
+                ? Optional.of(id -> id >= LEAST_WITH_TRUNK && id <= Numbers.MAX ? NumberingPlan.saved(id) : id)
+                : Optional.empty();
     }
 
     /** If ids are padded in different ways, then 01 and 1 may be one vertex or two. */

@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -24,14 +23,12 @@ record InputFile(String name) implements Input {
     static final int BUFFER_BYTES = 1 << 16;
     private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
 
-    /** The marks of a job that has not ended, and of tables whose logs say which of their files count. */
-    private static final Set<String> UNSETTLED = Set.of("_temporary", "_spark_metadata", "_delta_log", ".hoodie");
-
     record Version(long bytes, long changedMillis) {}
 
     /** Itself, or the files of a folder as Spark and Hive write it: at any depth, and without markers and checksums. */
     Stream<InputFile> parts() {
         if (isStandardInput() || !new File(name).isDirectory()) {
+            UnsettledFiles.requireFinished(new File(name), true);
             return Stream.of(this);
         }
         List<InputFile> parts = partsIn(new File(name)).toList();
@@ -47,10 +44,8 @@ record InputFile(String name) implements Input {
             throw new InputFile(folder.getPath()).badRequest("is a folder that cannot be read");
         }
         return Stream.of(entries).sorted().flatMap(entry -> {
-            if (UNSETTLED.contains(entry.getName())) {
-                throw badRequest("has " + entry.getName() + " in it, so its files may be unfinished, or may hold rows"
-                        + " that were deleted. Write the table to a plain folder, and wait for that job to end");
-            } else if (entry.getName().matches("[._][^=]*") || (entry.isFile() && entry.length() == 0)) {
+            UnsettledFiles.requireFinished(entry, false);
+            if (entry.getName().matches("[._][^=]*") || (entry.isFile() && entry.length() == 0)) {
                 return Stream.empty();
             }
             return entry.isDirectory() ? partsIn(entry) : Stream.of(new InputFile(entry.getPath()));
@@ -110,7 +105,8 @@ record InputFile(String name) implements Input {
         return decompress(in, isText);
     }
 
-    private boolean isGzipped(InputStream in, boolean isText) throws IOException {
+    /** @param in must be able to go back */
+    boolean isGzipped(InputStream in, boolean isText) throws IOException {
         return name.endsWith(".gz") || isText && startsLikeGzip(in);
     }
 

@@ -5,7 +5,11 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.reading.NumberFile;
+import dev.tercet.reading.NumberingPlan;
+import dev.tercet.reading.Rejected;
+import dev.tercet.reading.SiteCountries;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,19 +21,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "list", description = "Show the watch-list or the allow-list, add numbers to it, or remove them.")
 final class ListCommand implements Callable<Void> {
     @Parameters(index = "0", paramLabel = "watch|allow", description = "Which list.")
     private Alerts.ListName list;
 
-    @Parameters(
-            index = "1..*",
-            split = ",",
-            paramLabel = "NUMBER",
-            converter = SubscriberNumber.class,
-            description = "Numbers to add.")
-    private List<Long> given = List.of();
+    @Parameters(index = "1..*", split = ",", paramLabel = "NUMBER", description = "Numbers to add.")
+    private List<String> given = List.of();
 
     @Option(
             names = "--file",
@@ -70,12 +70,14 @@ final class ListCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         TercetClient client = target.client();
-        List<NumberFile.Row> rows = new ArrayList<>();
-        given.forEach(number -> rows.add(new NumberFile.Row(number, "")));
+        List<Alerts.Addition> rows = new ArrayList<>();
+        given.forEach(number -> rows.add(new Alerts.Addition(read(number), null, null)));
         if (file != null) {
             InputFile input = new InputFile(file);
-            rows.addAll(new NumberFile(input, column, numbers.reader(() -> NumberOptions.countriesOf(client)))
-                    .read(input.decompress(input.openRaw(), true), Alerts.MAX_LISTED));
+            try (InputStream in = input.decompress(input.openRaw(), true)) {
+                rows.addAll(
+                        NumberFile.read(input, in, column, numbers.reader(() -> NumberOptions.countriesOf(client))));
+            }
         }
         if (rows.isEmpty() && (remove || note != null || threshold != null)) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "give numbers or --file");
@@ -84,7 +86,8 @@ final class ListCommand implements Callable<Void> {
             output.print(listed, () -> describe(listed));
         } else {
             Alerts.Numbers listed = remove ? removeAll(client, rows) : addAll(client, rows);
-            long count = rows.stream().map(NumberFile.Row::number).distinct().count();
+            long count =
+                    rows.stream().map(Alerts.Addition::subscriber).distinct().count();
             output.print(
                     listed,
                     () -> (remove ? "Now off the list: " : "Now on the list: ") + Words.number(count) + ". It holds "
@@ -93,21 +96,39 @@ final class ListCommand implements Callable<Void> {
         return null;
     }
 
-    private Alerts.Numbers addAll(TercetClient client, List<NumberFile.Row> rows) {
+    /** Without an option, digits are any id, as they are in a question. */
+    private long read(String text) {
+        try {
+            return numbers.saysHowNumbersAreWritten() || numbers.isAnyId()
+                    ? numbers.reader(() -> SiteCountries.NONE).read(text)
+                    : new SubscriberNumber().convert(text);
+        } catch (Rejected e) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, text + ": " + e.reason());
+        } catch (TypeConversionException e) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private Alerts.Numbers addAll(TercetClient client, List<Alerts.Addition> rows) {
         return client.addToList(
                 list,
                 rows.stream()
-                        .map(row ->
-                                new Alerts.Addition(row.number(), row.note().isEmpty() ? note : row.note(), threshold))
+                        .map(row -> new Alerts.Addition(
+                                row.subscriber(),
+                                row.note() == null ? note : row.note(),
+                                row.threshold() == null ? threshold : row.threshold()))
                         .toList());
     }
 
-    private Alerts.Numbers removeAll(TercetClient client, List<NumberFile.Row> rows) {
+    /** A number that is not listed goes to the node only if its other spelling may be. */
+    private Alerts.Numbers removeAll(TercetClient client, List<Alerts.Addition> rows) {
         Alerts.Numbers listed = client.listed(list);
         Set<Long> present =
                 listed.numbers().stream().map(Alerts.Listed::subscriber).collect(Collectors.toSet());
-        for (NumberFile.Row row : rows) {
-            listed = present.contains(row.number()) ? client.removeFromList(list, row.number()) : listed;
+        for (Alerts.Addition row : rows) {
+            if (present.contains(row.subscriber()) || present.contains(NumberingPlan.saved(row.subscriber()))) {
+                listed = client.removeFromList(list, row.subscriber());
+            }
         }
         return listed;
     }

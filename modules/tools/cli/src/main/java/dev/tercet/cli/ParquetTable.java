@@ -29,7 +29,8 @@ final class ParquetTable implements TableFile {
         writer = new Builder(file, new Rows(table, columns, metadata))
                 .withWriteMode(ParquetFileWriter.Mode.OVERWRITE)
                 .withCompressionCodec(CompressionCodecName.SNAPPY)
-                .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_2_0)
+                // Version 2 writes differences, which fastparquet reads as other numbers.
+                .withWriterVersion(ParquetProperties.WriterVersion.PARQUET_1_0)
                 .build();
     }
 

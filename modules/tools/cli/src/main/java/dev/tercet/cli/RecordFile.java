@@ -7,6 +7,7 @@ import dev.tercet.reading.Ids;
 import dev.tercet.reading.Lines;
 import dev.tercet.reading.Rejected;
 import dev.tercet.reading.SubscriberReader;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.LongConsumer;
@@ -42,21 +43,27 @@ record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongCo
      */
     void read(Ids inPairs, Supplier<Ids> inTable, RecordSink sink, Rejects rejects) throws IOException {
         if (format == null && !isBinary() && file.isParquet()) {
-            ParquetRows.read(file, layout, new Records(inTable.get(), layout.time(), sink), rejects, bytesRead);
+            Records records = new Records(file, inTable.get(), layout.time(), sink);
+            ParquetRows.read(file, layout, records, rejects, bytesRead);
+            records.release();
             return;
         }
         // A count is shown only once the whole file has been read, so it need not wait for the checksum.
-        try (InputStream raw = file.openRaw(bytesRead);
-                InputStream in = layout.isEdgeList()
-                        ? file.decompress(raw, !isBinary())
-                        : file.decompressChecked(raw, !isBinary())) {
-            if (isBinary()) {
-                readBinary(in, inPairs, sink);
-            } else {
-                Lines lines = new Lines(file, in);
-                Heading heading = Heading.read(file, layout, lines);
-                Records records = new Records(heading.columns() == null ? inPairs : inTable.get(), layout.time(), sink);
-                new TextRows(file, layout, lines, heading, records, rejects).read();
+        try (InputStream raw = new BufferedInputStream(file.openRaw(bytesRead))) {
+            boolean isChecked = file.isGzipped(raw, !isBinary());
+            try (InputStream in = layout.isEdgeList()
+                    ? file.decompress(raw, !isBinary())
+                    : file.decompressChecked(raw, !isBinary())) {
+                if (isBinary()) {
+                    readBinary(in, inPairs, sink);
+                } else {
+                    Lines lines = new Lines(file, in);
+                    Heading heading = Heading.read(file, layout, lines);
+                    Records records =
+                            new Records(file, heading.columns() == null ? inPairs : inTable.get(), layout.time(), sink);
+                    new TextRows(file, layout, lines, heading, records, rejects).read(isChecked);
+                    records.release();
+                }
             }
         }
     }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -85,7 +84,9 @@ final class RecordFiles {
                 "with --no-header, --columns takes two positions from 1");
         Layout layout = layout(false, null);
         numbers.reader(() -> SiteCountries.NONE);
+        UnsettledFiles unsettled = new UnsettledFiles();
         for (InputFile file : files()) {
+            unsettled.requireInNoTable(file);
             refuseIf(
                     (columns != null || numbers.hasRegion() || rejectsPath != null)
                             && open(file, layout).isBinary(),
@@ -122,14 +123,14 @@ final class RecordFiles {
     }
 
     /** Takes any id, unless the options speak of telephone numbers. Returns what the files call each vertex. */
-    LongFunction<Object> readGraph(RecordSink sink, @Nullable TimeColumn time, Rejects rejects) throws IOException {
+    GraphIds readGraph(RecordSink sink, @Nullable TimeColumn time, Rejects rejects) throws IOException {
         GraphIds anyId = new GraphIds(numbers.isAnyId());
         Ids ids = numbers.saysHowNumbersAreWritten() ? numbers.reader(() -> SiteCountries.NONE) : anyId;
         read(layout(true, time), ids, () -> ids, sink, rejects);
         refuseIf(
                 columns == null && anyId.mayHaveListsOfNeighbours(),
                 "the second column seems to hold lists of neighbours, which are not read. Write one edge on each row");
-        return anyId::written;
+        return anyId;
     }
 
     private void read(Layout layout, Ids inPairs, Supplier<Ids> inTable, RecordSink sink, Rejects rejects)

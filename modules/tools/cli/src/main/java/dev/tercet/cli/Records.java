@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /** Turns the rows of one file, in their order, into records. */
 final class Records {
     private final Totals totals = new Totals();
+    private final RoundedNumbers rounded;
     private final Ids ids;
     private final @Nullable TimeColumn time;
     private final RecordSink sink;
 
-    Records(Ids ids, @Nullable TimeColumn time, RecordSink sink) {
+    Records(InputFile file, Ids ids, @Nullable TimeColumn time, RecordSink sink) {
+        this.rounded = new RoundedNumbers(file);
         this.time = time;
         this.ids = ids;
         this.sink = sink;
@@ -39,6 +41,17 @@ final class Records {
         } else if (Totals.isLabel(label)) {
             throw new Rejected(Totals.REASON);
         }
-        ids.readPair(first, second, time == null ? sink : sink.at(time.read(when)));
+        RecordSink target = time == null ? sink : sink.at(time.read(when));
+        ids.readPair(first, second, ids.areTelephoneNumbers() ? rounded.gate(first, second, target) : target);
+    }
+
+    /** Whether records wait for later rows to show that the numbers are not rounded. */
+    boolean isHolding() {
+        return rounded.isHolding();
+    }
+
+    /** Passes those on. It must be called after the last row. */
+    void release() {
+        rounded.release();
     }
 }

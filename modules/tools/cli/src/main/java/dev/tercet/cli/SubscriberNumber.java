@@ -1,6 +1,6 @@
 package dev.tercet.cli;
 
-import dev.tercet.reading.PhoneNumbers;
+import dev.tercet.reading.NumberingPlan;
 import dev.tercet.reading.Spelling;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -10,17 +10,16 @@ final class SubscriberNumber implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
         long number = new AsWritten().convert(text);
-        long saved = text.matches("\\d+")
-                ? number
-                : PhoneNumbers.validReading(number).orElse(number);
+        long saved = text.matches("\\d+") ? number : NumberingPlan.saved(number);
         if (saved != number && text.matches("\\+\\d+")) {
-            throw new TypeConversionException(text + " has a national prefix after its country code, which files and"
-                    + " Kafka drop: give +" + saved + ", or leave out the + to mean exactly these digits");
+            throw new TypeConversionException(text + " has a national prefix after its country code, or is an"
+                    + " old form, and files and Kafka respell it: give +" + saved
+                    + ", or leave out the + to mean exactly these digits");
         }
         return saved;
     }
 
-    /** For an erasure, which takes these digits first, and then looks for the number's other spelling. */
+    /** For an erasure, which takes these digits first, and leaves their other spelling to the node. */
     static final class AsWritten implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {

@@ -39,7 +39,9 @@ final class TextRows {
     private List<Integer> when = List.of();
 
     private List<String> row = List.of();
+    private List<String> rowAbove = List.of();
     private long rows;
+    private boolean mayBeCut;
 
     TextRows(InputFile file, Layout layout, Lines lines, Heading heading, Records records, Rejects rejects) {
         this.file = file;
@@ -70,7 +72,9 @@ final class TextRows {
         return MARKED_WORD.matcher(comment).lookingAt();
     }
 
-    void read() throws IOException {
+    /** @param isChecked a checksum shows that the file is whole */
+    void read(boolean isChecked) throws IOException {
+        boolean isPipe = !file.isRegular();
         Columns columns = heading.columns();
         TimeColumn time = layout.time();
         if (time != null && columns == null && heading.firstRow() != null) {
@@ -81,6 +85,7 @@ final class TextRows {
         String line = heading.firstRow() != null ? heading.firstRow() : lines.beginRow();
         for (; line != null; line = lines.beginRow()) {
             furtherLines.clear();
+            mayBeCut = lines.isUnfinished() && !isChecked && !line.endsWith("\"");
             columns = heading.columns();
             try {
                 if (columns == null) {
@@ -92,6 +97,10 @@ final class TextRows {
                 headers.rejected(row, lines.rowLine(), heading);
                 furtherLines.addFirst(line);
                 rejects.add(file, lines.rowLine(), e.reason(), String.join("\n", furtherLines));
+            }
+            // A live feed must not wait for its next row.
+            if (isPipe && records.isHolding() && !lines.isReady()) {
+                records.release();
             }
         }
         columnNumbers.atEnd();
@@ -183,6 +192,12 @@ final class TextRows {
             columnNumbers.add(row, columns, lines.rowLine());
         }
         headers.beforeRecord(row, columns);
+        int last = row.size() - 1;
+        if (mayBeCut && columns.contains(last)) {
+            LastRow.requireWholeId(row.get(last), records.ids());
+        } else if (mayBeCut && when.contains(last) && last < rowAbove.size()) {
+            LastRow.requireWholeTime(row.get(last), rowAbove.get(last));
+        }
         records.add(
                 row.get(columns.first()),
                 row.get(columns.second()),
@@ -193,6 +208,7 @@ final class TextRows {
                                 .map(at -> at < row.size() ? row.get(at) : "")
                                 .toList());
         headers.afterRecord();
+        rowAbove = row;
     }
 
     /** A first row such as {@code a b} or {@code user1,user2} passes for a header until an id looks like one of its names. */

@@ -30,6 +30,8 @@ class CallTimesTest {
                 "2026-03-04 15:06:07 UTC",
                 "2026-03-04 16:06:07 +0100 CET",
                 "2026/03/04 16:06 CET",
+                "Wed 04.03.2026 16:06 CET",
+                "2026-03-04 4:06:07 p.\u00a0m. CET",
                 "2026-03-04 10:06:07 America/New_York",
                 "2026-03-04 15:06:07 WET",
                 "Wed, 04 Mar 2026 15:06:07 UT",
@@ -146,9 +148,22 @@ class CallTimesTest {
 
     @Test
     void centralEuropeanTimeHasOtherNames() throws Rejected {
-        for (String time : List.of("16:06 MEZ", "16:06 MET", "17:06 MESZ", "17:06 MEST")) {
-            assertThat(new CallTimes(null, null, false).read("2026-03-04 " + time) / 60_000)
-                    .isEqualTo(MINUTE);
+        for (String time : List.of("03-04 16:06 MEZ", "03-04 16:06 MET", "07-04 17:06 MESZ", "07-04 17:06 MEST")) {
+            assertThat(Instant.ofEpochMilli(UNTOLD.read("2026-" + time)))
+                    .asString()
+                    .endsWith("04T15:06:00Z");
+        }
+    }
+
+    @Test
+    void aZonesNameOutOfItsSeasonHasTwoReadings() throws Rejected {
+        for (String time : List.of("2026-07-08 16:05 CET", "2026-07-08 16:05 EST", "2026-01-08 16:05 CEST")) {
+            assertThatThrownBy(() -> UNTOLD.read(time)).hasMessageContaining("another season");
+            assertThatThrownBy(() -> IN_OSLO.read(time)).hasMessageContaining("another season");
+        }
+        for (String zone : List.of("Africa/Algiers", "+01:00")) {
+            assertThat(new CallTimes(ZoneId.of(zone), null, false).read("2026-07-08 16:05 CET"))
+                    .isEqualTo(Instant.parse("2026-07-08T15:05:00Z").toEpochMilli());
         }
     }
 

@@ -136,6 +136,12 @@ class ExportCommandTest {
                         .getFileMetaData()
                         .getKeyValueMetaData())
                 .containsEntry("watermark", "7");
+        assertThat(ParquetReader.readMetadata(parquet.toFile())
+                        .getBlocks()
+                        .getFirst()
+                        .getColumns())
+                .as("fastparquet misreads differences")
+                .noneMatch(column -> column.getEncodings().toString().contains("DELTA"));
         assertThat(Run.tercet("count", parquet, "--columns", "a,b", "--json")
                         .json()
                         .get("triangles")

@@ -3,28 +3,18 @@ package dev.tercet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tercet.reading.NumberFile;
-import dev.tercet.reading.SiteCountries;
-import dev.tercet.reading.SubscriberReader;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class InvestigatingCommandsTest {
     private static final long NORWEGIAN = 4_791_234_567L;
     private static final long BRITISH = 442_079_460_958L;
-
-    @TempDir
-    Path folder;
 
     @Test
     void numbersAndDaysAreReadAsPeopleTypeThem() {
@@ -44,23 +34,17 @@ class InvestigatingCommandsTest {
     }
 
     @Test
-    void aListIsReadFromLinesOrFromATableBelowItsTitle() throws IOException {
-        assertThat(read("# known\n+47 912 34 567\n\n442079460958,\n", null))
-                .containsExactly(new NumberFile.Row(NORWEGIAN, ""), new NumberFile.Row(BRITISH, ""));
-        assertThat(read(
-                        "Fraud, January 2027\nid;MSISDN;Reason\n1;+4791234567;\"box; seen twice\"\n2;442079460958;\n",
-                        null))
-                .containsExactly(new NumberFile.Row(NORWEGIAN, "box; seen twice"), new NumberFile.Row(BRITISH, ""));
-        assertThat(read("caller,callee\n4791234567,442079460958\n", "callee"))
-                .containsExactly(new NumberFile.Row(BRITISH, ""));
-    }
-
-    @Test
-    void aListWithALineThatIsNotUnderstoodIsRefusedWhole() {
-        assertThatThrownBy(() -> read("4.79123E+09\n4791234567\n", null)).hasMessageContaining("line 1");
-        assertThatThrownBy(() -> read("number\n4791234567\n091234567\n", null)).hasMessageContaining("line 3");
-        assertThatThrownBy(() -> read("4791234567,442079460958\n", null)).hasMessageContaining("--column");
-        assertThatThrownBy(() -> read("number\n", null)).hasMessageContaining("no numbers");
+    void aListsNumbersAreReadAsTheOptionsSay() throws IOException {
+        List<String> asked = new CopyOnWriteArrayList<>();
+        try (StandIn node = new StandIn(target -> {
+            asked.add(target);
+            return "{'live': true, 'numbers': [{'subscriber': 4791234567, 'author': 'kari', 'stamp': 1, 'note': ''}]}";
+        })) {
+            assertThat(Run.tercet("list", "watch", "91234567", "--region", "NO", "--remove", "--url", node.url())
+                            .exitCode())
+                    .isZero();
+        }
+        assertThat(asked).contains("/v1/lists/watch/" + NORWEGIAN);
     }
 
     @Test
@@ -79,12 +63,5 @@ class InvestigatingCommandsTest {
                 .singleElement()
                 .asString()
                 .contains("/days?days=7");
-    }
-
-    private List<NumberFile.Row> read(String text, @Nullable String column) throws IOException {
-        Path file = Files.writeString(folder.resolve("known.csv"), text);
-        return new NumberFile(
-                        new InputFile(file.toString()), column, SubscriberReader.international(SiteCountries.NONE))
-                .read(Files.newInputStream(file), 10);
     }
 }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.client.NodeClient;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import dev.tercet.reading.SiteCountries;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -15,7 +19,11 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -151,12 +159,84 @@ class OrdinaryFilesTest {
 
     @Test
     void aLastLineNeedsNoLineEnd() throws IOException {
-        for (String number : List.of("+49301234567", "+551123456789")) {
+        for (String number : List.of("+442079460958", "+6591234567", "+551123456789")) {
             read("A,+4930123456789\nA,+5511912345678\nA," + number);
             assertThat(records).last().isEqualTo(numbers("A,") + number.substring(1));
         }
         read("7,4021\n315,88\n7,40", "--any-id");
         assertThat(records).containsExactly("7,4021", "315,88", "7,40");
+    }
+
+    @Test
+    void unlessItsNumberMayHaveLostDigitsAndNoChecksumSaysOtherwise() throws IOException {
+        assertRejects("add a line end", "A,B\nB,C\nA,+49301234567");
+        assertRejects("add a line end", "caller,callee\nA,B\nB,C\nA,0049 30 1234567", "--region=NO");
+        read("A,+49301234567\n");
+        assertThat(records).hasSize(1);
+        Path zipped = folder.resolve("calls.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(zipped))) {
+            out.write(numbers("A,+49301234567").getBytes(StandardCharsets.UTF_8));
+        }
+        read(zipped);
+        assertThat(records).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(page = "cut-file-gave-a-false-number", failsWith = "the records that were read")
+    void aFileThatIsCutOffInAPlainIdGivesNoFalseEdge() throws IOException {
+        read("997,998\n999,100", "--any-id", rejects());
+        assertThat(records).as("the records that were read").doesNotContain("999,100");
+    }
+
+    @Test
+    void numbersThatWereRoundedAndWrittenOutAgainAreRefusedBeforeAnyIsSent() throws IOException {
+        LongFunction<String> exact = number -> Long.toString(number);
+        for (LongFunction<String> round : List.<LongFunction<String>>of(
+                number -> (long) (float) number + ".0",
+                number -> new BigDecimal(Float.toString((float) number)).toPlainString(),
+                number -> Long.toString(number / 10_000 * 10_000))) {
+            for (String text : List.of(calls(3, round, round), calls(30, exact, round))) {
+                assertThatThrownBy(() -> read(text, rejects())).hasMessageContaining("only round numbers of 10 digits");
+                assertThat(records).isEmpty();
+            }
+            read(calls(19, round, exact) + "A,B\n" + calls(30, round, round));
+            assertThat(records).hasSize(50);
+            read(calls(2, round, round));
+            assertThat(records).hasSize(2);
+        }
+        // A spreadsheet leaves numbers of up to eleven digits alone.
+        String mixed = calls(60, exact, number -> number % 2 == 0 ? "" + number : "4420" + number / 100_000 + "000");
+        assertThatThrownBy(() -> read(mixed)).hasMessageContaining("12 digits");
+    }
+
+    @Test
+    void aFileOfATableWithALogIsRefusedFromAnyOfItsFolders() throws IOException {
+        for (String log : List.of("_delta_log/0.json", ".hoodie/a", "metadata/00001-5a17.metadata.json")) {
+            Path table = Files.createTempDirectory(folder, "table");
+            Path day = Files.createDirectories(table.resolve("data/day=8"));
+            Path file = Files.copy(Path.of("src/test/resources/types.parq"), day.resolve("part-0.parquet"));
+            read(table, "--columns=bytes,decimal");
+            assertThat(records).hasSize(2);
+            Files.createDirectories(table.resolve(log).getParent());
+            Files.writeString(table.resolve(log), "{}");
+            for (Path given : List.of(table, day, file)) {
+                assertThatThrownBy(() -> read(given, "--columns=bytes,decimal")).hasMessageContaining("were deleted");
+                assertThat(records).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void aFileWhoseNameSaysThatItIsUnfinishedIsRefusedWithItsFolder() throws IOException {
+        Files.writeString(folder.resolve("a.csv"), numbers("A,B\n"));
+        for (String ending : List.of(".filepart", ".part", "._COPYING_", ".tmp", ".crdownload")) {
+            Path arriving = Files.writeString(folder.resolve("b.csv" + ending), numbers("B,C\n"));
+            for (Path given : List.of(folder, arriving)) {
+                assertThatThrownBy(() -> read(given)).hasMessageContainingAll(ending, "unfinished");
+                assertThat(records).isEmpty();
+            }
+            Files.delete(arriving);
+        }
     }
 
     @Test
@@ -260,6 +340,13 @@ class OrdinaryFilesTest {
         assertThat(Files.readString(folder.resolve("rejects.csv")))
                 .hasLineCount(2)
                 .contains(reason);
+    }
+
+    private static String calls(int rows, LongFunction<String> caller, LongFunction<String> callee) {
+        return LongStream.range(0, rows)
+                .map(row -> 4_790_000_003L + 123_457 * row)
+                .mapToObj(number -> caller.apply(number) + "," + callee.apply(number - 48_000_002) + "\n")
+                .collect(Collectors.joining());
     }
 
     private String rejects() {

@@ -54,8 +54,14 @@ class SavedFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"25/12/2026 9:58:00 PM, 25/12/2026 10:05:00 P", "2026-12-25 15:45:00 UTC, 2026-12-25 15:46:00 U"})
-    void aWordThatIsCutOffAfterATimeIsRejected(String above, String last, @TempDir Path folder) throws IOException {
+    @CsvSource({
+        "25/12/2026 9:58:00 PM, 25/12/2026 10:05:00 P",
+        "2026-12-25 15:45:00 UTC, 2026-12-25 15:46:00 U",
+        "25/12/2026 9:58:00 PM, 25/12/2026 10:05:00",
+        "2026-12-25T15:45:00+05:30, 2026-12-25T15:46:00+05",
+        "2026-12-25T15:45:00+01:00, 2026-12-25T15:46:00"
+    })
+    void aLastTimeThatIsCutOffIsRejected(String above, String last, @TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("calls.csv"), "source,target,at\n1,2," + above + "\n2,3," + last);
         Run run = Run.tercet("count", file, "--time-column=at", "--time-zone=UTC", "--date-order=dmy");
         assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
@@ -64,7 +70,7 @@ class SavedFilesTest {
 
     @Test
     void aLastTimeNeedsNoLineEnd(@TempDir Path folder) throws IOException {
-        String text = "source,target,at\n1,2,2026-12-25T15:45:00+01:00\n2,3,2026-12-25T15:46:00";
+        String text = "source,target,at\n1,2,2026-12-25T15:45:00.125+01:00\n2,3,2026-12-25T16:46:00+01:00";
         Run run = Run.tercet(
                 "count", Files.writeString(folder.resolve("calls.csv"), text), "--time-column=at", "--time-zone=UTC");
         assertThat(run.out()).as(run.err()).contains("to 2026-12-25T15:46:00Z");
@@ -86,6 +92,8 @@ class SavedFilesTest {
             0 1;2 3;2 4;3 4 | pandas gives
             0,1;0,2;1,2 | pandas gives
             1 2;2 3 # bridge, new;1 3 0.5 | 1 triangles among 3 edges
+            +5215512345601,5215512345602;+5215512345602,525512345603;+5215512345603,5215512345601 | 1 triangles among 3 edges
+            5215512345601,525512345601 | 1 edges and 2 vertices
             1 2 1;2 3 2;1 3 3 | 1 triangles among 3 edges
             ann bo 3 friend;bo cy 1 colleague;ann cy 2 friend | 1 triangles among 3 edges
             0,1;5,7;0,5;1,5 | pandas gives

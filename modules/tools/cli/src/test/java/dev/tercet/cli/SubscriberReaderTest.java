@@ -174,7 +174,7 @@ class SubscriberReaderTest {
             }
         }
         for (String prefix : List.of("47", "34", "12", "15", "65")) {
-            List.of("000000000", "000500001", "199999999").forEach(rest -> fields.add(prefix + rest));
+            List.of("000000001", "000500001", "199999999").forEach(rest -> fields.add(prefix + rest));
         }
         SubscriberReader reader = reader();
         for (String field : fields) {
