@@ -17,6 +17,7 @@ import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.query.Answerer;
 import dev.tercet.query.Contacts;
 import dev.tercet.reads.GraphCalls.EdgeDates;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,11 @@ final class CountedGraph implements Graph {
     private final ClusterState state;
     private final Answerer answerer;
     private final InheritedDates inherited;
+
+    /** By node, the epoch after which its clues are still to be fetched, because it was silent when it was asked. */
+    private final Map<String, Long> owedClues = new HashMap<>();
+
+    private final Map<String, Long> owedSlowClues = new HashMap<>();
 
     CountedGraph(Platform platform, Membership membership, Answerer answerer, AlertStore store) {
         this.scheduler = platform.scheduler();
@@ -106,15 +112,16 @@ final class CountedGraph implements Graph {
 
     @Override
     public List<Clue> clues(long after, long stamp, int limit) {
-        return clues(ClueBox.RPC, after, stamp, limit);
+        return clues(ClueBox.RPC, owedClues, after, stamp, limit);
     }
 
     @Override
     public List<Clue> slowClues(long after, long stamp, int limit) {
-        return clues(ClueBox.SLOW_RPC, after, stamp, limit);
+        return clues(ClueBox.SLOW_RPC, owedSlowClues, after, stamp, limit);
     }
 
-    private List<Clue> clues(Rpc<ClueBox.Ask, ClueBox.Found> kind, long after, long stamp, int limit) {
+    private List<Clue> clues(
+            Rpc<ClueBox.Ask, ClueBox.Found> kind, Map<String, Long> owed, long after, long stamp, int limit) {
         Settings settings = state.record().settings();
         List<String> nodes = IntStream.range(
                         0, state.record().topology().sites().size())
@@ -122,30 +129,33 @@ final class CountedGraph implements Graph {
                 .flatMap(site -> membership.peers().liveNodes(site).stream())
                 .toList();
         // Two sites find each clue, and not all of their nodes compute.
-        var ask = new ClueBox.Ask(
-                settings.epochAt(after),
-                settings.epochAt(stamp),
-                Math.min(limit, 4 * limit / Math.max(1, nodes.size())));
-        List<CompletableFuture<ClueBox.Found>> calls = nodes.stream()
-                .map(node -> membership.crossSite().call(node, kind, ask, cluesTimeoutMillis))
-                .toList();
+        int each = Math.min(limit, 4 * limit / Math.max(1, nodes.size()));
+        long through = settings.epochAt(stamp);
+        owed.values().removeIf(epoch -> epoch < through - state.record().historyEpochs());
+        Map<String, CompletableFuture<ClueBox.Found>> calls = new LinkedHashMap<>();
+        for (String node : nodes) {
+            var ask = new ClueBox.Ask(owed.merge(node, settings.epochAt(after), Math::min), through, each);
+            calls.put(node, membership.crossSite().call(node, kind, ask, cluesTimeoutMillis));
+        }
         Map<Link.Ends, Clue> found = new LinkedHashMap<>();
-        for (CompletableFuture<ClueBox.Found> call : calls) {
+        calls.forEach((node, call) -> {
             try {
                 scheduler
                         .await(call)
                         .clues()
                         .forEach(clue -> found.merge(Link.Ends.of(clue.one(), clue.other()), clue, Clues::joined));
+                owed.remove(node);
             } catch (TercetException silent) {
-                // The other site of each duty has usually found the same.
+                // The scan goes on, since the other site of each duty has usually found the same.
             }
-        }
+        });
         return List.copyOf(found.values());
     }
 
     @Override
     public List<Link> sample(long stamp) {
-        Edges edges = answerer.contacts().sample(state.record().settings().epochAt(stamp), tuning.sampledEdges);
+        Edges edges = answerer.contacts()
+                .sample(state.record().settings().epochAt(stamp), tuning.sampledEdges, SAMPLED_PER_NUMBER);
         return IntStream.range(0, edges.size())
                 .mapToObj(i -> Link.between(edges.first(i), edges.second(i)))
                 .toList();

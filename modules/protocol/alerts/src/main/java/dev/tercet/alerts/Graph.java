@@ -6,6 +6,7 @@ import java.util.List;
 
 /** All that the detector needs to know about the graph. Each call is about the graph as it was at a stamp. */
 interface Graph {
+    int SAMPLED_PER_NUMBER = 32;
 
     /** The size of the whole graph at each second of a span that ends at the stamp, or less often if the span is long. */
     List<Answers.Point> growth(long stamp, int seconds);
@@ -36,7 +37,7 @@ interface Graph {
     /** The same for rings that take weeks. Each of their edges has come live. */
     List<Clue> slowClues(long after, long stamp, int limit);
 
-    /** The links from some random numbers to larger ones, without stamps or dates. */
+    /** The links from some random numbers to larger ones, without stamps or dates, and at most {@link #SAMPLED_PER_NUMBER} of each. */
     List<Link> sample(long stamp);
 
     /** The same links, which were there at the stamp, in the same order and with the dates of their first calls. */

@@ -2,7 +2,6 @@ package dev.tercet.alerts;
 
 import dev.tercet.model.Dates;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,21 +26,13 @@ record Pace(
         NavigableMap<Long, Long> leftOut,
         NavigableMap<Long, Long> added,
         @Nullable LookAlikes lookAlikes) {
-    /** One busy number must not stand for the whole network. */
-    private static final int SAMPLED_PER_NUMBER = 32;
-
     /** That of a network in which nothing else happens. */
     static Pace still() {
         return new Pace(new Inflow(), new TreeMap<>(), 0, new TreeMap<>(), new TreeMap<>(), null);
     }
 
     static Pace of(Graph graph, Inflow inflow, long stamp) {
-        Map<Long, Integer> taken = new HashMap<>();
-        List<Link> sample = graph.dated(
-                stamp,
-                graph.sample(stamp).stream()
-                        .filter(link -> taken.merge(link.low(), 1, Integer::sum) <= SAMPLED_PER_NUMBER)
-                        .toList());
+        List<Link> sample = graph.dated(stamp, graph.sample(stamp));
         return new Pace(
                 inflow,
                 count(sample.stream().filter(link -> Dates.isLive(link.date())), Link::minute),
@@ -84,9 +75,7 @@ record Pace(
     double share(List<Link> burst) {
         long from = burst.getFirst().minute();
         long through = Dates.stampOf(burst.getLast().date() + Dates.MINUTE) - 1;
-        double others = (double) sum(sampled, from, through) / Math.max(1, sampleSize) * inflow.size()
-                + sum(added, from, through)
-                - sum(leftOut, from, through);
+        double others = begun(from, through) + sum(added, from, through) - sum(leftOut, from, through);
         if (burst.stream().allMatch(Link::arrivedAtOnce)) {
             long first = burst.getFirst().stamp();
             long last = burst.getLast().stamp();
@@ -94,6 +83,13 @@ record Pace(
         }
         long size = inflow.size() - sum(leftOut, 0, Long.MAX_VALUE);
         return Math.max(0, others - burst.size()) / (Math.max(0, size - burst.size()) + Inflow.PRIOR_EDGES);
+    }
+
+    /** An empty sample does not show that nothing began. Whatever has arrived since may then have begun in the span. */
+    private double begun(long from, long through) {
+        return sampleSize == 0
+                ? inflow.arrivals(from, inflow.knownThrough())
+                : (double) sum(sampled, from, through) / sampleSize * inflow.size();
     }
 
     /** Running totals, so that a span takes two look-ups. */

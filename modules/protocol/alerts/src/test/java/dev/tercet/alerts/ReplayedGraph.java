@@ -181,9 +181,11 @@ final class ReplayedGraph implements Graph {
     @Override
     public List<Link> sample(long stamp) {
         isSampling = true;
+        Map<Long, Integer> taken = new HashMap<>();
         return inRandomOrder.stream()
                 .flatMap(number -> rowOf(number).stream().filter(link -> link.low() == number))
                 .limit(5_000)
+                .filter(link -> taken.merge(link.low(), 1, Integer::sum) <= SAMPLED_PER_NUMBER)
                 .toList();
     }
 

@@ -2,11 +2,9 @@ package dev.tercet.query;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
-import dev.tercet.graph.Sharding;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
-import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
@@ -51,30 +49,10 @@ public final class Contacts {
         this.fanOut = new FanOut(platform);
     }
 
-    /**
-     * The edges of random numbers to larger ones, and at most so many of each duty. Rows lie in the order of a hash, and
-     * all duties are cut at the same hash, so a small region does not weigh as much as a large one.
-     */
-    public Edges sample(long epoch, int limit) {
-        List<GraphCalls.ScannedEdges> byDuty = fanOut.each(
-                IntStream.range(0, state.record().layout().duties()).boxed().toList(),
-                duty -> graphs.scan(new GraphCalls.ScanEdges(new Part(duty, 0), epoch, 0, 0, 0, limit)));
-        long lastKey = byDuty.stream()
-                .flatMap(some -> Stream.ofNullable(some.next()))
-                .mapToLong(next -> next[1])
-                .min()
-                .orElse(Long.MAX_VALUE);
-        Sharding sharding = graphs.grouping().sharding();
-        Edges edges = new Edges(limit);
-        for (GraphCalls.ScannedEdges some : byDuty) {
-            long[] ends = some.ends();
-            for (int at = 0; at < ends.length; at += 2) {
-                if (sharding.key(ends[at]) <= lastKey) {
-                    edges.add(ends[at], ends[at + 1]);
-                }
-            }
-        }
-        return edges;
+    /** See {@link EdgeSample}. */
+    public Edges sample(long epoch, int limit, int perNumber) {
+        return new EdgeSample(graphs::scan, graphs.grouping(), fanOut)
+                .take(state.record().layout().duties(), epoch, limit, perNumber);
     }
 
     /** The edges among a few hundred ascending numbers. */
