@@ -105,6 +105,11 @@ public final class Excerpt {
         return through;
     }
 
+    /** How many entries were taken, before any flip. */
+    public int size() {
+        return taken.size();
+    }
+
     public boolean covers(long key, long neighbour) {
         return isPast(key, neighbour, after) && !isPast(key, neighbour, through) && isWanted(neighbour);
     }

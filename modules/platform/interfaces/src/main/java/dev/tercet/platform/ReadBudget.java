@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The threads that all reads on a node share, so that questions cannot take the machine from counting. A {@link Read}
@@ -18,6 +19,9 @@ public final class ReadBudget {
 
     private static final Comparator<Waiter> ORDER =
             Comparator.comparingLong(Waiter::dueMillis).thenComparingLong(Waiter::number);
+
+    /** An ordinary page of contacts takes less, and so never waits behind a large read. */
+    private static final long UNRESERVED_BYTES = 128 << 10;
 
     private final Platform platform;
     private final QueryTuning tuning;
@@ -52,6 +56,11 @@ public final class ReadBudget {
         Scheduler scheduler = platform.scheduler();
         long deadlineMillis = scheduler.monotonicMillis() + timeoutMillis - tuning.replyMillis;
         return new Read(platform, this, scheduler.caller(), () -> deadlineMillis - scheduler.monotonicMillis());
+    }
+
+    /** Reserves the heap for the work, unless it is so little that the limits on the number of reads cover it. */
+    public <T> T holding(HeapRoom.Level level, long bytes, Read read, Supplier<T> work) {
+        return bytes <= UNRESERVED_BYTES ? work.get() : heap.holding(level, bytes, read, work);
     }
 
     public HeapRoom heap() {

@@ -2,9 +2,10 @@ package dev.tercet.reads;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Excerpt;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
-import dev.tercet.platform.Platform;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Read;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,6 +20,12 @@ import java.util.stream.LongStream;
  */
 final class ContactSearch {
     private static final int MAX_GROWTH = 64;
+
+    /** The first stretch has this many entries for each contact that is wanted, since other duties count most of them. */
+    private static final int ENTRIES_PER_CONTACT = 8;
+
+    /** A reply has at most so many times the entries of one read of rows. Only a scan for rings asks for more than one. */
+    private static final int MOST_READS = 4;
 
     /** One subscriber's contacts so far. */
     private static final class Listing {
@@ -38,6 +45,7 @@ final class ContactSearch {
         }
     }
 
+    private final RowRoom room;
     private final Read read;
     private final int rowWindow;
     private final Homes homes;
@@ -45,9 +53,10 @@ final class ContactSearch {
     private final DutyRows rows;
     private final GraphCalls.ListContacts ask;
 
-    ContactSearch(Platform platform, Read read, ClusterState state, DutyRows rows, GraphCalls.ListContacts ask) {
+    ContactSearch(RowRoom room, Read read, ClusterState state, DutyRows rows, GraphCalls.ListContacts ask) {
+        this.room = room;
         this.read = read;
-        this.rowWindow = platform.tuning().query().rowWindow;
+        this.rowWindow = room.platform().tuning().query().rowWindow;
         this.homes = state.homes();
         this.plan = state.planAt(ask.epoch());
         this.rows = rows;
@@ -55,17 +64,32 @@ final class ContactSearch {
     }
 
     GraphCalls.ContactLists run() {
+        int window = (int) Math.min(rowWindow, (long) ENTRIES_PER_CONTACT * ask.limit());
+        long most = (long) ask.numbers().length * Math.max(window, ask.limit());
+        long oneRead = room.mostEntries();
+        return room.atDuty(
+                Math.min(most, Math.clamp(ask.limit(), oneRead, MOST_READS * oneRead)), read, () -> run(window));
+    }
+
+    private GraphCalls.ContactLists run(int firstWindow) {
         List<Listing> all = Arrays.stream(ask.numbers())
                 .mapToObj(number -> new Listing(number, ask.after(), ask.limit()))
                 .toList();
         List<Listing> open = all;
-        for (int growth = 1; !open.isEmpty(); growth = Math.min(MAX_GROWTH, 2 * growth)) {
+        for (int window = Math.max(1, firstWindow);
+                !open.isEmpty();
+                window = Math.min(MAX_GROWTH * rowWindow, 2 * window)) {
             List<Listing> asked = open;
             List<Row> found = rows.next(
                     asked.stream().mapToLong(listing -> listing.number).toArray(),
                     asked.stream().mapToLong(listing -> listing.after).toArray(),
-                    growth * rowWindow);
+                    window);
             read.offload(() -> IntStream.range(0, asked.size()).forEach(i -> extend(asked.get(i), found.get(i))));
+            if (all.stream().mapToLong(listing -> ask.limit() - listing.missing).sum()
+                    > MOST_READS * room.mostEntries()) {
+                throw new TercetException(
+                        ErrorCode.TOO_COSTLY, "these numbers have too many contacts to be listed in this node's heap");
+            }
             open = asked.stream().filter(Listing::isOpen).toList();
         }
         return withDates(

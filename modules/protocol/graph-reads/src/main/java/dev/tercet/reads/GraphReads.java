@@ -2,11 +2,9 @@ package dev.tercet.reads;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
-import dev.tercet.model.TercetException;
 import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
@@ -27,6 +25,7 @@ public final class GraphReads {
     private final Platform platform;
     private final ClusterState state;
     private final ReadBudget budget;
+    private final RowRoom rowRoom;
     private final Network network;
     private final GraphClient client;
     private final Function<Part, PartStore> stores;
@@ -37,6 +36,7 @@ public final class GraphReads {
         this.platform = platform;
         this.state = membership.state();
         this.budget = membership.readBudget();
+        this.rowRoom = new RowRoom(platform, budget);
         this.network = membership.network();
         this.client = new GraphClient(platform, membership);
         this.stores = stores;
@@ -63,7 +63,7 @@ public final class GraphReads {
     private GraphCalls.Triangles triangles(GraphCalls.ListTriangles ask) {
         Read read = begin();
         DutyRows rows = new DutyRows(platform, read, client, ask.duty(), ask.epoch(), ask.epoch());
-        return new TriangleSearch(platform, read, state, rows, ask).run();
+        return new TriangleSearch(rowRoom, read, state, rows, ask).run();
     }
 
     private <T> T edges(GraphCalls.ListEdges ask, Function<GraphCalls.EdgeList, T> reply) {
@@ -122,9 +122,7 @@ public final class GraphReads {
                 room -= row.neighbours().length + row.events().length / 2;
             }
             if (room < 0) {
-                throw new TercetException(
-                        ErrorCode.TOO_COSTLY,
-                        "these numbers are too densely linked to be searched in this node's heap");
+                throw RowReads.tooDense();
             }
         }
         return rows;
@@ -133,19 +131,21 @@ public final class GraphReads {
     private GraphCalls.ContactLists contacts(GraphCalls.ListContacts ask) {
         Read read = begin();
         DutyRows rows = new DutyRows(platform, read, client, ask.duty(), ask.since(), ask.epoch());
-        return new ContactSearch(platform, read, state, rows, ask).run();
+        return new ContactSearch(rowRoom, read, state, rows, ask).run();
     }
 
     private GraphCalls.EdgeDates dates(GraphCalls.DateEdges ask) {
-        return new GraphCalls.EdgeDates(new DutyRows(platform, begin(), client, ask.duty(), ask.epoch(), ask.epoch())
-                .dates(ask.ends(), GraphCalls.EdgeDates.ABSENT));
+        Read read = begin();
+        DutyRows rows = new DutyRows(platform, read, client, ask.duty(), ask.epoch(), ask.epoch());
+        return new GraphCalls.EdgeDates(
+                rowRoom.atDuty(ask.ends().length, read, () -> rows.dates(ask.ends(), GraphCalls.EdgeDates.ABSENT)));
     }
 
     private Lowerings.Found searchLowered(Lowerings.Search ask) {
         Part part = ask.stretch().part();
         Read read = begin();
         DutyRows rows = new DutyRows(platform, read, client, part.duty(), ask.epoch(), ask.epoch());
-        return new LoweredSearch(platform, read, rows, ask).run(reader(part).lowered(ask.stretch(), true));
+        return new LoweredSearch(rowRoom, read, rows, ask).run(reader(part).lowered(ask.stretch(), true));
     }
 
     private Read begin() {

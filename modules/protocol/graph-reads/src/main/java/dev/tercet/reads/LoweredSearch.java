@@ -27,14 +27,15 @@ final class LoweredSearch {
 
     private static final int EDGES_AT_ONCE = 4_096;
 
-    /** The rows of one step may fill one part in this many of the heap, if all are as long as they can be. */
-    private static final int HEAP_PARTS = 16;
+    /** A step keeps its rows as bare numbers, so the room for one read of rows holds this many times as many. */
+    private static final int PACKING = 8;
 
     /** Most rows are shorter, so a hub's is seldom read further before it shows. */
     private static final int FIRST_WINDOW = 512;
 
     private record Shared(Place edge, long[] thirds) {}
 
+    private final RowRoom room;
     private final Scheduler scheduler;
     private final long searchMillis;
     private final long rowsAtOnce;
@@ -46,10 +47,12 @@ final class LoweredSearch {
     private final List<Place> watchedEdges = new ArrayList<>();
     private List<Clue> clues = List.of();
 
-    LoweredSearch(Platform platform, Read read, DutyRows rows, Lowerings.Search ask) {
+    LoweredSearch(RowRoom room, Read read, DutyRows rows, Lowerings.Search ask) {
+        Platform platform = room.platform();
+        this.room = room;
         this.scheduler = platform.scheduler();
         this.searchMillis = 2 * platform.tuning().query().searchMillis;
-        this.rowsAtOnce = Math.max(2, platform.heapBytes() / HEAP_PARTS / Long.BYTES / ask.hubContacts());
+        this.rowsAtOnce = Math.max(2, PACKING * room.mostEntries() / ask.hubContacts());
         this.read = read;
         this.rows = rows;
         this.ask = ask;
@@ -67,7 +70,11 @@ final class LoweredSearch {
                 ends.add(edges.get(done).smaller());
                 ends.add(edges.get(done).larger());
             }
-            search(edges.subList(first, done), rowsOf(ends));
+            List<Place> step = edges.subList(first, done);
+            room.atDuty(Math.min(room.mostEntries(), (long) ends.size() * ask.hubContacts()), read, () -> {
+                search(step, rowsOf(ends));
+                return true;
+            });
         }
         return new Lowerings.Found(
                 clues,

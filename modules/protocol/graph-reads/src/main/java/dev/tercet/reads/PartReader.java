@@ -39,6 +39,7 @@ final class PartReader {
     private final long pollMillis;
     private final Counters counters;
     private final ReadBudget budget;
+    private final RowRoom room;
     private final ClusterState state;
     private final Part part;
     private final Function<Part, PartStore> stores;
@@ -54,6 +55,7 @@ final class PartReader {
         this.pollMillis = platform.tuning().deadlines().pollMillis;
         this.counters = platform.counters();
         this.budget = budget;
+        this.room = new RowRoom(platform, budget);
         this.state = state;
         this.part = part;
         this.stores = stores;
@@ -69,17 +71,32 @@ final class PartReader {
         if (since < epoch) {
             requireDates(since, epoch);
         }
-        return admit(epoch, (store, read) -> {
-            RowReads reads = new RowReads(store.grouping(), part.index(), question, since, epoch);
-            List<Visit> visits = new ArrayList<>();
-            for (int first = 0; first < question.numbers().length; first += tuning.rowsPerTurn) {
-                int from = first;
-                int to = Math.min(question.numbers().length, from + tuning.rowsPerTurn);
-                visits.addAll(take(store, read, (shards, staged) -> reads.take(shards, staged, from, to)));
-            }
-            changes.show(store, read, visits);
-            return read.offload(reads::reply);
-        });
+        long most = mostEntriesOf(question);
+        return admit(
+                epoch,
+                (store, read) -> room.atPart(Math.min(most, question.mostEntries()), read, () -> {
+                    RowReads reads = new RowReads(store.grouping(), part.index(), question, since, epoch, most);
+                    return rows(store, read, reads, question.numbers().length);
+                }));
+    }
+
+    /** The asker holds the replies of all parts at once, and asks again for rows that were cut short. */
+    private long mostEntriesOf(RowQuestion question) {
+        if (question.candidates().isEmpty()) {
+            return room.mostEntries() / state.record().layout().parts();
+        }
+        return question.namesItsEntries() ? question.mostEntries() : room.mostEntries();
+    }
+
+    private RowQuestion.Reply rows(PartStore store, Read read, RowReads reads, int count) {
+        List<Visit> visits = new ArrayList<>();
+        for (int first = 0; first < count; first += tuning.rowsPerTurn) {
+            int from = first;
+            int to = Math.min(count, from + tuning.rowsPerTurn);
+            visits.addAll(take(store, read, (shards, staged) -> reads.take(shards, staged, from, to)));
+        }
+        changes.show(store, read, visits);
+        return read.offload(reads::reply);
     }
 
     GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {

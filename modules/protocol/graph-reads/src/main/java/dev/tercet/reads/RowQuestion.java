@@ -5,13 +5,14 @@ import dev.tercet.platform.Rpc;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Asks for a stretch of each of some subscribers' rows, at an epoch.
  *
  * @param since the candidates' arrivals and departures after this epoch are dated
  * @param afters by subscriber: only greater neighbours are wanted
- * @param limit about how many neighbours of each are wanted; ignored if there are candidates
+ * @param limit about how many neighbours of each are wanted. A part gives fewer if they are too many in all. Ignored if there are candidates
  * @param candidates no list, one for all subscribers, or one for each. Lists are ascending. If there are any, only these
  *     neighbours are wanted, and all of them
  * @param withDates whether the first calls to the larger neighbours are wanted too
@@ -35,6 +36,20 @@ record RowQuestion(
                 limit,
                 candidates.size() > 1 ? indexes.stream().map(candidates::get).toList() : candidates,
                 withDates);
+    }
+
+    /** Whether it has no more entries than candidates, so that the asker has chosen the size of the reply. */
+    boolean namesItsEntries() {
+        return !candidates.isEmpty() && candidates.size() == numbers.length;
+    }
+
+    /** The most that the reply could have, were it not for the limit on all rows together. */
+    long mostEntries() {
+        return candidates.isEmpty()
+                ? (long) numbers.length * limit
+                : IntStream.range(0, numbers.length)
+                        .mapToLong(i -> candidatesOf(i).length)
+                        .sum();
     }
 
     long[] candidatesOf(int index) {

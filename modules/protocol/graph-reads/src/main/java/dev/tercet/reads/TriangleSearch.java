@@ -27,6 +27,7 @@ final class TriangleSearch {
     private static final int FIRST_SHARE = 8;
     private static final int MAX_STEPS = 8;
 
+    private final RowRoom room;
     private final Scheduler scheduler;
     private final Read read;
     private final QueryTuning tuning;
@@ -39,7 +40,9 @@ final class TriangleSearch {
     /** The stretch of the subscriber's own row that was read last. */
     private Row window = Row.NOTHING;
 
-    TriangleSearch(Platform platform, Read read, ClusterState state, DutyRows rows, GraphCalls.ListTriangles ask) {
+    TriangleSearch(RowRoom room, Read read, ClusterState state, DutyRows rows, GraphCalls.ListTriangles ask) {
+        Platform platform = room.platform();
+        this.room = room;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().query();
         this.homes = state.homes();
@@ -67,10 +70,11 @@ final class TriangleSearch {
     }
 
     private GraphCalls.Triangles reply(Corners through) {
-        int[] dates = rows.dates(found.stream()
+        long[] sides = found.stream()
                 .flatMapToLong(corners -> LongStream.of(
                         ask.number(), corners.low(), ask.number(), corners.high(), corners.low(), corners.high()))
-                .toArray());
+                .toArray();
+        int[] dates = room.atDuty(sides.length, read, () -> rows.dates(sides));
         int[] latest = new int[found.size()];
         Arrays.setAll(latest, i -> Arrays.stream(dates, 3 * i, 3 * i + 3).max().orElseThrow());
         return new GraphCalls.Triangles(found, latest, through);
@@ -84,16 +88,25 @@ final class TriangleSearch {
             own = rows.next(ask.number(), passed, tuning.rowWindow);
         }
         window = own;
-        long[] lows = Arrays.copyOf(own.neighbours(), Math.min(count, own.neighbours().length));
+        // Any of them may be linked to all that are looked for in its row.
+        int perRow = own.reachesEnd() ? own.neighbours().length : tuning.neighboursPerStep;
+        int fitting = Math.clamp(room.mostEntries() / Math.max(1, perRow), 1, count);
+        long[] lows = Arrays.copyOf(own.neighbours(), Math.min(fitting, own.neighbours().length));
         Corners end = endOf(lows.length < own.neighbours().length ? lows[lows.length - 1] : own.through());
         if (lows.length == 0) {
             return end;
         }
+        long entries = Math.max((long) lows.length * perRow, own.reachesEnd() ? 0 : 2L * tuning.entriesPerTurn);
+        return room.atDuty(Math.min(entries, room.mostEntries()), read, () -> intersect(place, lows, end));
+    }
+
+    /** Looks for the rest of the {@link #window} in the rows of its first few neighbours. */
+    private Corners intersect(Corners place, long[] lows, Corners end) {
         long[] afters = Arrays.stream(lows)
                 .map(low -> low == place.low() ? Math.max(low, place.high()) : low)
                 .toArray();
-        if (own.reachesEnd()) {
-            List<Row> shared = rows.among(lows, afters, own.neighbours());
+        if (window.reachesEnd()) {
+            List<Row> shared = rows.among(lows, afters, window.neighbours());
             read.offload(() -> IntStream.range(0, lows.length)
                     .forEach(i -> add(lows[i], Arrays.stream(shared.get(i).neighbours()))));
             return end;

@@ -115,6 +115,28 @@ class GraphReadsTest {
         }
     }
 
+    /** This heap has room for 300 entries, and each of the busy subscribers has over 500 contacts. */
+    @Test
+    void noReplyOfAPartHasMoreEntriesThanTheHeapHasRoomFor() {
+        try (Rig rig = new Rig(1, 2_000, false, machine -> machine.setHeapBytes(300 << 10))) {
+            rig.machine.run(() -> {
+                IntStream.range(0, 9).forEach(_ -> rig.nextEpoch());
+                long epoch = rig.logged() - 2;
+                LongFunction<NavigableMap<Long, Long>> rowOf = rowsAt(rig, epoch);
+                long[] some = Arrays.copyOf(rig.people, 20);
+                assertThat(rowOf.apply(some[0])).hasSizeGreaterThan(500);
+
+                checkContacts(rig, rowOf, new GraphCalls.ListContacts(Rig.DUTY, epoch, epoch, some, 0, 30, true));
+                checkTriangles(rig, rowOf, epoch, some[0], 50);
+                assertThat(rig.mostEntries).isBetween(50, 300);
+
+                var all = new GraphCalls.ListContacts(Rig.DUTY, epoch, epoch, rig.people, 0, 1_000, false);
+                assertThatThrownBy(() -> rig.client.contacts(all))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_COSTLY);
+            });
+        }
+    }
+
     @Test
     void onlyTheContactsThatAreListedAreDated() {
         try (Rig rig = new Rig(1, 2_000, false)) {
@@ -143,13 +165,17 @@ class GraphReadsTest {
         }
     }
 
-    private static void check(Rig rig, SplittableRandom random, long epoch, int maxLimit) {
+    private static LongFunction<NavigableMap<Long, Long>> rowsAt(Rig rig, long epoch) {
         Map<Long, NavigableMap<Long, Long>> rows = new HashMap<>();
         rig.graphAt(epoch).forEach((edge, arrived) -> {
             rows.computeIfAbsent(edge.low(), _ -> new TreeMap<>()).put(edge.high(), arrived);
             rows.computeIfAbsent(edge.high(), _ -> new TreeMap<>()).put(edge.low(), arrived);
         });
-        LongFunction<NavigableMap<Long, Long>> rowOf = number -> rows.getOrDefault(number, new TreeMap<>());
+        return number -> rows.getOrDefault(number, new TreeMap<>());
+    }
+
+    private static void check(Rig rig, SplittableRandom random, long epoch, int maxLimit) {
+        LongFunction<NavigableMap<Long, Long>> rowOf = rowsAt(rig, epoch);
         long[] some = IntStream.concat(IntStream.range(0, Rig.BUSY), random.ints(30, 0, rig.people.length))
                 .mapToLong(i -> rig.people[i])
                 .sorted()

@@ -78,6 +78,9 @@ final class Rig implements AutoCloseable {
     /** The most arrivals and departures that a part has reported for one row. */
     int mostEvents;
 
+    /** The most entries that a part has put into one reply. */
+    int mostEntries;
+
     private final SplittableRandom random;
     private final List<PartStore> stores = new ArrayList<>();
     private final Grouping grouping;
@@ -198,6 +201,11 @@ final class Rig implements AutoCloseable {
             network.serve(rpc, handler.andThen(reply -> {
                 if (reply instanceof RowQuestion.Reply rows) {
                     rows.rows().forEach(row -> mostEvents = Math.max(mostEvents, row.events().length / 2));
+                    mostEntries = Math.max(
+                            mostEntries,
+                            rows.rows().stream()
+                                    .mapToInt(row -> row.neighbours().length)
+                                    .sum());
                 }
                 return reply;
             }));

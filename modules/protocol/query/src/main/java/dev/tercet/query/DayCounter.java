@@ -5,6 +5,7 @@ import dev.tercet.cluster.FanOut;
 import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
@@ -18,6 +19,11 @@ import java.util.stream.Stream;
 
 /** Counts a subscriber's present contacts and triangles by the days on which they began. */
 record DayCounter(Platform platform, ReadBudget budget, Contacts contacts, TriangleLister triangles) {
+    /** A contact is an object and some text on its way. A triangle is only a date, in a list that grows. */
+    private static final int BYTES_PER_CONTACT = 128;
+
+    private static final int BYTES_PER_TRIANGLE = 32;
+
     /** @param counts at the mark */
     Answers.Days count(Answers.Subscriber counts, int days, Mark mark) {
         QueryTuning tuning = platform.tuning().query();
@@ -28,6 +34,11 @@ record DayCounter(Platform platform, ReadBudget budget, Contacts contacts, Trian
                             + " triangles, and this number has more; list those, which have their dates");
         }
         Read read = budget.begin(tuning.graphTimeoutMillis);
+        long bytes = BYTES_PER_CONTACT * counts.contacts() + BYTES_PER_TRIANGLE * counts.triangles();
+        return budget.holding(HeapRoom.Level.ANSWER, bytes, read, () -> count(counts, days, mark, read));
+    }
+
+    private Answers.Days count(Answers.Subscriber counts, int days, Mark mark, Read read) {
         List<int[]> dates = new FanOut(platform)
                 .each(
                         List.<Supplier<int[]>>of(

@@ -10,6 +10,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.tuning.QueryTuning;
+import dev.tercet.reads.RowRoom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,14 +57,13 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
             Supplier<long[]> guessed,
             Function<List<Long>, List<Subscriber>> lookUp) {}
 
-    /** Numbers whose contacts are read together, and how many those are at most. */
-    private record Lot(List<Long> numbers, long entries) {}
+    /** Numbers whose contacts are read together, and how many those are at most: in all, and of any one. */
+    private record Lot(List<Long> numbers, long entries, int longest) {}
 
     /** Begins to read the numbers' contacts at an earlier epoch. The guess is empty if they are too many, or the read fails. */
     Supplier<long[]> guess(List<Long> numbers, int maxContacts, long epoch) {
         QueryTuning tuning = platform.tuning().query();
-        int most =
-                (int) Math.min(NUMBERS_AT_ONCE, Math.min(tuning.nearEntriesAtOnce, mostEntries()) / (maxContacts + 1L));
+        int most = (int) Math.min(NUMBERS_AT_ONCE, entriesAtOnce() / (maxContacts + 1L));
         if (numbers.size() > MOST_GUESSED || most == 0) {
             return () -> new long[0];
         }
@@ -145,6 +145,10 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
         return Math.min(tuning.nearEntries, platform.heapBytes() / tuning.heapBytesPerNearEntry);
     }
 
+    private long entriesAtOnce() {
+        return Math.min(platform.tuning().query().nearEntriesAtOnce, new RowRoom(platform, budget).mostEntries());
+    }
+
     private List<Neighbour> stepByStep(long[] given, Question question, Read read) {
         QueryTuning tuning = platform.tuning().query();
         long[][] direct = contacts.rows(given, question.epoch, tuning.nearRows, read);
@@ -153,14 +157,13 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
         long entries = lots.stream().mapToLong(Lot::entries).sum();
         long most = mostEntries();
         requireAtMost(entries, most, "have contacts with");
-        long bytes = (entries + Math.min(entries, tuning.nearEntriesAtOnce)) * BYTES_PER_ENTRY / 2;
+        long bytes = (entries + Math.min(entries, entriesAtOnce())) * BYTES_PER_ENTRY / 2;
         return budget.heap().holding(HeapRoom.Level.ANSWER, bytes, read, () -> {
             List<long[]> shared = new ArrayList<>();
             for (Lot lot : lots) {
                 long[] numbers =
                         lot.numbers.stream().mapToLong(number -> number).toArray();
-                int limit = (int) Math.min(question.maxContacts, most) + 1;
-                Stream.of(contacts.rows(numbers, question.epoch, limit, read))
+                Stream.of(contacts.rows(numbers, question.epoch, lot.longest + 1, read))
                         .filter(row -> row.length <= question.maxContacts)
                         .forEach(shared::add);
             }
@@ -170,27 +173,30 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
 
     /** If they fit into one lot whatever their contacts, that saves the round trip of a look-up. */
     private List<Lot> lotsOf(List<Long> numbers, Question question, Read read) {
-        int atOnce = platform.tuning().query().nearEntriesAtOnce;
+        long atOnce = entriesAtOnce();
         long worst = numbers.size() * (question.maxContacts + 1L);
         if (worst <= atOnce && numbers.size() <= NUMBERS_AT_ONCE) {
-            return List.of(new Lot(numbers, worst));
+            return List.of(new Lot(numbers, worst, numbers.isEmpty() ? 0 : question.maxContacts));
         }
         List<Lot> lots = new ArrayList<>();
         List<Long> lot = new ArrayList<>();
         long entries = 0;
+        int longest = 0;
         for (Subscriber counts : lookUp(numbers, question, read)) {
             if (counts.contacts() > question.maxContacts) {
                 continue;
             }
-            if (entries >= atOnce || lot.size() == NUMBERS_AT_ONCE) {
-                lots.add(new Lot(lot, entries));
+            if ((!lot.isEmpty() && entries + counts.contacts() > atOnce) || lot.size() == NUMBERS_AT_ONCE) {
+                lots.add(new Lot(lot, entries, longest));
                 lot = new ArrayList<>();
                 entries = 0;
+                longest = 0;
             }
             lot.add(counts.subscriber());
             entries += counts.contacts();
+            longest = Math.max(longest, (int) counts.contacts());
         }
-        lots.add(new Lot(lot, entries));
+        lots.add(new Lot(lot, entries, longest));
         return lots;
     }
 
