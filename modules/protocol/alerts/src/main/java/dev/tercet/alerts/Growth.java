@@ -9,9 +9,16 @@ import java.util.stream.Stream;
 final class Growth {
     private Growth() {}
 
-    /** A verdict is not reopened for a group that is merely tied to its ring. */
+    /**
+     * A verdict is not reopened for a group that is merely tied to its ring. A case takes in no ring, since nobody has been
+     * told of one there. It gains only its own {@link Joiners}, whose ring has no score either.
+     */
     static boolean belongsTo(Ring ring, Summary alert) {
+        if (ring.score() == 0) {
+            return alert.partOf() == null && alert.hasNoScore() && ring.isPartOf(alert);
+        }
         return alert.partOf() == null
+                && !alert.isCase()
                 && (ring.isPartOf(alert)
                         || ring.hasSameHourAs(alert)
                         || (!alert.isClosed()
@@ -52,7 +59,9 @@ final class Growth {
 
     /** Whoever judges the whole must see what has been said about its parts. */
     private static boolean mayBecomeAPart(StoredAlert alert, StoredAlert whole) {
-        return alert.verdicts().isEmpty() && whole.hasRoomFor(alert.passedOn(alert.notes()));
+        return !alert.summary().isCase()
+                && alert.verdicts().isEmpty()
+                && whole.hasRoomFor(alert.passedOn(alert.notes()));
     }
 
     private static boolean canTakeIn(Summary whole, Summary other) {

@@ -161,8 +161,7 @@ final class Inbox implements Alerts {
                     ErrorCode.CONFLICT,
                     "cases need format " + Opening.FORMAT + "; run `tercet upgrade finalize` first");
         }
-        long fingerprint = given.editId() == null ? scheduler.random().nextLong() : fingerprintOf(given, author);
-        Opening opening = new Opening(given.members(), given.note(), author, fingerprint);
+        Opening opening = Opening.of(given, author, scheduler.random()::nextLong);
         long takenUpMillis = scheduler.monotonicMillis();
         Answers.Group evidence =
                 answerer.group(opening.members(), null, Moment.atLeast(opening.earliestEvidence(store.index())));
@@ -342,7 +341,7 @@ final class Inbox implements Alerts {
     }
 
     /** It covers what the edit says, so that an id which is used again by mistake hides nothing. */
-    private static long fingerprintOf(Record edit, String author) {
+    static long fingerprintOf(Record edit, String author) {
         return PageName.hashOf(Json.write(List.of(author, edit)));
     }
 

@@ -47,9 +47,7 @@ final class InheritedDates {
                 .visit(
                         page -> page.ids().first() < end && Dates.of(page.updated()) >= kept.minutesFrom(),
                         (_, page) -> page.alerts().stream()
-                                .filter(alert -> alert.opening() == null
-                                        && !alert.hasNoScore()
-                                        && !SlowRings.gave(alert.reason()))
+                                .filter(alert -> !alert.isCase() && !SlowRings.gave(alert.reason()))
                                 .filter(alert -> alert.id() < end && Dates.of(alert.updated()) >= kept.minutesFrom())
                                 .forEach(recent::add));
         if (recent.isEmpty()) {

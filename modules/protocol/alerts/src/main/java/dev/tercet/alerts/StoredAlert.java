@@ -166,9 +166,7 @@ record StoredAlert(
                 .flatMap(List::stream)
                 .filter(link -> members.containsAll(Set.of(link.low(), link.high())))
                 .forEach(link -> all.putIfAbsent(link.ends(), link));
-        boolean isNews = summary.isClosed()
-                ? members.size() > summary.members().size()
-                : all.size() > links.size() || (summary.hasNoScore() && ring.score() > 0);
+        boolean isNews = summary.isClosed() ? members.size() > summary.members().size() : all.size() > links.size();
         if (!isNews) {
             return this;
         }

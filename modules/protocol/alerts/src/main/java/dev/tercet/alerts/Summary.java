@@ -42,7 +42,11 @@ record Summary(
         this(id, members, formed, updated, score, closed, reason, state, owner, partOf, null);
     }
 
-    /** Whether an analyst opened it, and no scan has found a ring in it since. */
+    /** Whether an analyst opened it. A restored case has lost its fingerprint, and an earlier release gave some a score. */
+    boolean isCase() {
+        return opening != null || hasNoScore();
+    }
+
     boolean hasNoScore() {
         return score == 0;
     }

@@ -82,14 +82,18 @@ class SlowRingsTest {
     }
 
     @Test
-    void aCaseThatAScanFindsToBeARingGetsItsScore() {
+    void aSlowRingInACaseGetsAnAlertOfItsOwn() {
         save(callsOf(ring(0, 10), 12, 3));
         cluster.call("b-1", engine -> engine.alerts().open(new Alerts.Case(ring(0, 10), null, null), "nils"));
 
-        assertThat(alerts()).singleElement().satisfies(alert -> {
-            assertThat(alert.owner()).isEqualTo("nils");
-            assertThat(alert.score()).isPositive();
-        });
+        assertThat(alerts())
+                .satisfiesExactly(
+                        ring -> {
+                            assertThat(ring.state()).isEqualTo(Alerts.State.NEW);
+                            assertThat(ring.members()).isEqualTo(ring(0, 10));
+                            assertThat(ring.score()).isPositive();
+                        },
+                        own -> assertThat(own.owner()).isEqualTo("nils"));
     }
 
     private List<Alerts.Alert> alerts() {
