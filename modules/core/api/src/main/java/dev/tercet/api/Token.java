@@ -65,6 +65,14 @@ public record Token(
         return issues != null && issues.reversed().stream().limit(latest).anyMatch(valid::contains);
     }
 
+    /** Whether the issues alone show that it was signed before that operator's token. They reach back only so far. */
+    public boolean isSurelyOlderThan(Token later) {
+        return issues != null
+                && later.issues != null
+                && !issues.contains(later.id)
+                && (issues.isEmpty() || later.issues.contains(issues.getLast()));
+    }
+
     /** Such tokens are not put on the cluster's list, which each day's sign-ins would soon fill. */
     public boolean comesFromSignIn() {
         return id.startsWith(SIGN_IN_PREFIX);

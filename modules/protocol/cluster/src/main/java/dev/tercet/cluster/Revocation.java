@@ -88,10 +88,13 @@ public record Revocation(
      * is no such one, since that token may be of the new issue. Those are given up only if they take half the room, which
      * is safe once the token key has been replaced. Until then, this fails with CONFLICT.
      *
+     * <p>Nor is the id of a listed token that may be younger than the order's own. The issues cover it only until one that
+     * it names is admitted.
+     *
      * @param moment later revocations are kept even then, since they may be of tokens under the new key
      */
     public Predicate<Revocation> makesNeedless(
-            long moment, List<Revocation> all, List<Token> listed, boolean keyReplaced) {
+            Token own, long moment, List<Revocation> all, List<Token> listed, boolean keyReplaced) {
         Map<String, Token> byId = listed.stream().collect(Collectors.toMap(Token::id, token -> token, (one, _) -> one));
         Predicate<Revocation> mayStopUnlisted = one -> one.issuedUpTo != null
                 && (one.mark != null || ID.matcher(one.idOrName).matches())
@@ -104,16 +107,14 @@ public record Revocation(
                             + " could bring a token back; replace the token key on every node, as docs/security.md describes,"
                             + " and then run `tercet token revoke-older --key-replaced`");
         }
+        Predicate<Token> staysCovered = token -> token.issues() != null
+                && covers(token)
+                && (token.isSurelyOlderThan(own) || (keyReplaced && token.issued() <= moment));
         // Only a listed token is revoked by its id alone, and it stays listed until long after it has expired.
         return one -> !one.idOrName.equals(EVERY_NAME)
                 && (one.issuedUpTo == null || one.issuedUpTo <= moment)
-                && surelyCovers(byId.get(one.idOrName))
+                && (!byId.containsKey(one.idOrName) || staysCovered.test(byId.get(one.idOrName)))
                 && !(hasRoom && mayStopUnlisted.test(one));
-    }
-
-    /** A token that was listed without its issues may name any. */
-    private boolean surelyCovers(@Nullable Token listed) {
-        return listed == null || (listed.issues() != null && covers(listed));
     }
 
     /** The later issues count, since only a token of an earlier one can have ordered them. */

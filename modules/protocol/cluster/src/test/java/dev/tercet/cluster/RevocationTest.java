@@ -46,12 +46,15 @@ class RevocationTest {
                 .mapToObj(number -> new Revocation("%016x".formatted(number), 5L))
                 .toList();
         Revocation ofAll = Revocation.ofEveryToken(9, List.of("new"));
-        assertThat(full).allMatch(ofAll.makesNeedless(9, full, List.of(), true));
+        Token own = new Token("new", "ops", Role.OPERATOR, 10, null, null, null, List.of("old", "new"));
+        assertThat(full).allMatch(ofAll.makesNeedless(own, 9, full, List.of(), true));
 
         List<Revocation> few = full.subList(0, 4);
         List<Token> listed = List.of(
                 tokenOf(few.get(0), List.of("old")), tokenOf(few.get(1), List.of("new")), tokenOf(few.get(2), null));
-        assertThat(few).filteredOn(ofAll.makesNeedless(9, few, listed, true)).containsExactly(few.get(0));
+        assertThat(few)
+                .filteredOn(ofAll.makesNeedless(own, 9, few, listed, true))
+                .containsExactly(few.get(0));
     }
 
     private static Token tokenOf(Revocation revocation, List<String> issues) {

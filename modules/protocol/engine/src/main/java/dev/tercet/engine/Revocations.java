@@ -73,11 +73,12 @@ final class Revocations {
         List<Token> older = listed.stream()
                 .filter(token -> !token.id().equals(own.id()) && ofAll.covers(token))
                 .toList();
-        // A token that was listed without its issues may be younger, but the list must not call it revoked in vain.
+        // One may be younger, and name an issue that is admitted later, but the list must not call it revoked in vain.
         List<Revocation> more = Stream.concat(
                         Stream.of(ofAll),
                         older.stream()
-                                .filter(token -> token.issues() == null)
+                                .filter(token -> token.issues() == null
+                                        || (token.issued() >= own.issued() && !token.isSurelyOlderThan(own)))
                                 .map(token -> new Revocation(token.id(), null)))
                 .toList();
         editor.order(seenVersion, record -> {
@@ -89,7 +90,7 @@ final class Revocations {
             // An order that has been overtaken must not bring its own issue back.
             requireUnrevoked(own, record.revocations());
             long moment = Math.min(own.issued() - 1, now);
-            return record.revoking(more, ofAll.makesNeedless(moment, record.revocations(), listed, keyReplaced));
+            return record.revoking(more, ofAll.makesNeedless(own, moment, record.revocations(), listed, keyReplaced));
         });
         current = state.record().revocations();
         return older;

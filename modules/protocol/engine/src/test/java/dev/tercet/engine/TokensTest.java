@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TokensTest {
@@ -183,6 +184,30 @@ class TokensTest {
                 .hasSize(1);
 
         assertThat(this.<Boolean>at("b-1", node -> node.isRevoked(younger))).isTrue();
+    }
+
+    /** Sixteen unused operators' tokens hide that the analyst's is younger, until one of them is first used. */
+    @ParameterizedTest
+    @CsvSource({"true, " + -DAY_MILLIS, "true, 1000", "false, 1000"})
+    void aTokenThatTheListCallsRevokedStaysSoWhenALaterIssueIsAdmitted(boolean byItsId, long laterMillis) {
+        Token own = operator("0");
+        List<String> spares = IntStream.rangeClosed(1, Token.MAX_ISSUES)
+                .mapToObj(Integer::toString)
+                .toList();
+        Token stolen = new Token("stolen", "nils", Role.ANALYST, own.issued() + laterMillis, null, null, null, spares);
+        cluster.operate(node -> node.register(stolen));
+        if (byItsId) {
+            cluster.operate(node -> node.revoke(stolen.id(), false));
+        }
+        assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own, false)))
+                .containsExactly(stolen);
+
+        cluster.operate(node -> node.register(operator("0", "1", "2", "3", "4", "5", "6", "7", "8")));
+        cluster.world.runFor(2_000);
+
+        assertThat(List.of(stolen, token("new", "kari").withIssues(spares)))
+                .map(token -> at("d-2", node -> node.isRevoked(token)))
+                .containsExactly(true, false);
     }
 
     /** Its id is the last of its issues. */
