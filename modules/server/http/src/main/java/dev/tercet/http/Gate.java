@@ -6,7 +6,10 @@ import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -19,10 +22,13 @@ final class Gate {
 
     private static final String SCHEME = "Bearer ";
 
+    private record FirstCheck(Exchange checker, Quota.Share place, CompletableFuture<Token> result) {}
+
     private final @Nullable Tokens tokens;
     private final Operations operations;
     private final Executor background;
     private final Quota anonymous;
+    private final Map<String, FirstCheck> firstChecks = new ConcurrentHashMap<>();
     private final TokensInUse inUse = new TokensInUse();
     /** The ids of the tokens that this node has added to the cluster's list, or is adding. */
     private final Set<String> listed = ConcurrentHashMap.newKeySet();
@@ -57,8 +63,25 @@ final class Gate {
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "send a token as Authorization: Bearer TOKEN");
         }
         String bearer = credentials.substring(SCHEME.length()).strip();
-        Supplier<Token> verify = () -> tokens.verify(bearer);
-        return tokens.isVerified(bearer) ? verify.get() : beforeSignIn(exchange, verify);
+        return tokens.isVerified(bearer) ? tokens.verify(bearer) : checkFirst(exchange, bearer, tokens);
+    }
+
+    /** A burst of requests with one new token shares one check, and so takes one place among the anonymous. */
+    private Token checkFirst(Exchange exchange, String bearer, Tokens keys) {
+        FirstCheck check = firstChecks.computeIfAbsent(
+                bearer, _ -> new FirstCheck(exchange, placeFor(exchange), new CompletableFuture<>()));
+        if (check.checker == exchange) {
+            try (Quota.Share _ = check.place) {
+                check.result.completeAsync(() -> keys.verify(bearer), Runnable::run);
+            } finally {
+                firstChecks.remove(bearer);
+            }
+        }
+        try {
+            return check.result.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : e;
+        }
     }
 
     /**
@@ -66,10 +89,16 @@ final class Gate {
      * request at a time, and without the quota a flood would leave ever more threads waiting.
      */
     <T> T beforeSignIn(Exchange exchange, Supplier<T> work) {
-        try (Quota.Share _ = anonymous.take(exchange.client(), 1)) {
+        try (Quota.Share _ = placeFor(exchange)) {
             return work.get();
-        } catch (TercetException e) {
-            throw e.code() == ErrorCode.BUFFERS_FULL ? new TercetException(ErrorCode.OVERLOADED, e.getMessage()) : e;
+        }
+    }
+
+    private Quota.Share placeFor(Exchange exchange) {
+        try {
+            return anonymous.take(exchange.client(), 1);
+        } catch (TercetException full) {
+            throw new TercetException(ErrorCode.OVERLOADED, full.getMessage());
         }
     }
 

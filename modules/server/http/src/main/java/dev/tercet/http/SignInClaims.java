@@ -36,6 +36,8 @@ record SignInClaims(SignInSettings settings) {
     /** The standard's claim for the application that a token was given to, and those that access tokens use for it. */
     private static final List<String> HOLDER_CLAIMS = List.of("azp", "client_id", "appid", "cid");
 
+    private static final List<String> SCOPE_CLAIMS = List.of("scope", "scp", "scopes");
+
     private static final Pattern OTHER_CHARACTER = Pattern.compile("^[._@-]|[^A-Za-z0-9._@-]");
     private static final Pattern DATED_NONCE = Pattern.compile("tercet\\.(\\d{1,15})\\..+");
 
@@ -58,6 +60,8 @@ record SignInClaims(SignInSettings settings) {
     Token tokenOf(IDTokenClaimsSet first, IDTokenClaimsSet latest) {
         requireOurs(first);
         requireOurs(latest);
+        requireNoAccessToken(first, first);
+        requireNoAccessToken(latest, first);
         if (!first.getSubject().equals(latest.getSubject())) {
             throw refused("the renewal is for somebody else than the sign-in");
         }
@@ -88,11 +92,7 @@ record SignInClaims(SignInSettings settings) {
     /** A provider may add audiences to our own tokens, as Zitadel adds its project. It then names us as their holder. */
     private void requireOurs(IDTokenClaimsSet claims) {
         String client = settings.clientId();
-        Optional<String> stranger = claims.getAudience().stream()
-                .map(Audience::getValue)
-                .filter(audience ->
-                        !audience.equals(client) && !settings.otherAudiences().contains(audience))
-                .findFirst();
+        Optional<String> stranger = strangerIn(claims);
         if (!HOLDER_CLAIMS.stream()
                 .map(claims::getClaim)
                 .filter(Objects::nonNull)
@@ -101,15 +101,44 @@ record SignInClaims(SignInSettings settings) {
         } else if (stranger.isPresent() && claims.getClaim("azp") == null) {
             throw refused("the token is also meant for another application, " + stranger.get()
                     + ", and has no claim azp that says to which it was given");
-        } else if ("Bearer".equalsIgnoreCase(claims.getStringClaim("typ"))
-                || "access".equals(claims.getStringClaim("token_use"))) {
+        }
+    }
+
+    /**
+     * Many providers do not mark their access tokens, but all say what those may do. A few put that into ID tokens too.
+     * Such a one has the hash of the access token that came with it, or is for us alone and of a sign-in that we began.
+     */
+    private void requireNoAccessToken(IDTokenClaimsSet claims, IDTokenClaimsSet first) {
+        boolean isMarked = "Bearer".equalsIgnoreCase(claims.getStringClaim("typ"))
+                || "access".equals(claims.getStringClaim("token_use"));
+        boolean isOwnSignIn = hasScope(first)
+                && nonceOf(first).matches()
+                && strangerIn(claims).isEmpty();
+        if (isMarked || (hasScope(claims) && claims.getClaim("at_hash") == null && !isOwnSignIn)) {
             throw refused("the token is an access token, and only an ID token signs a person in");
         }
     }
 
+    private static boolean hasScope(IDTokenClaimsSet claims) {
+        return SCOPE_CLAIMS.stream().map(claims::getClaim).anyMatch(Objects::nonNull);
+    }
+
+    private static Matcher nonceOf(IDTokenClaimsSet claims) {
+        return DATED_NONCE.matcher(Objects.requireNonNullElse(claims.getStringClaim("nonce"), ""));
+    }
+
+    /** An audience that is neither this application nor one that its settings trust. */
+    private Optional<String> strangerIn(IDTokenClaimsSet claims) {
+        return claims.getAudience().stream()
+                .map(Audience::getValue)
+                .filter(audience -> !audience.equals(settings.clientId())
+                        && !settings.otherAudiences().contains(audience))
+                .findFirst();
+    }
+
     /** Revocations go by this, so it errs towards the past. */
     private static Instant earliestBeginning(IDTokenClaimsSet first) {
-        Matcher nonce = DATED_NONCE.matcher(Objects.requireNonNullElse(first.getStringClaim("nonce"), ""));
+        Matcher nonce = nonceOf(first);
         if (!nonce.matches()) {
             return authenticated(first).map(time -> time.minus(CLOCK_SKEW)).orElse(Instant.EPOCH);
         }

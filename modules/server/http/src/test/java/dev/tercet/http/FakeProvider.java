@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** An OpenID provider on loopback, which redeems any grant with the claims that it was last told. */
@@ -33,6 +34,8 @@ final class FakeProvider implements AutoCloseable {
     final String issuer;
     volatile long clockAheadS;
     volatile Map<String, Object> nextClaims = Map.of();
+
+    volatile CompletableFuture<Void> givesKeys = CompletableFuture.completedFuture(null);
 
     private volatile ECKey key = newKey();
     private final KeyPair edwards = newEdwardsKey();
@@ -44,7 +47,10 @@ final class FakeProvider implements AutoCloseable {
         byte[] encoded = edwards.getPublic().getEncoded();
         Base64URL point = Base64URL.encode(Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length));
         OctetKeyPair published = new OctetKeyPair.Builder(Curve.Ed25519, point).build();
-        serve("/keys", () -> new JWKSet(List.of(key, published)).toJSONObject());
+        serve("/keys", () -> {
+            givesKeys.join();
+            return new JWKSet(List.of(key, published)).toJSONObject();
+        });
         serve(
                 "/token",
                 () -> Map.of(

@@ -35,8 +35,6 @@ class HostileClientTest extends Served {
 
     @Test
     void stalledBodiesHoldLittleAndTimeOut() throws Exception {
-        // Until the node has checked the token once, its requests count among the anonymous, which have room for 25.
-        assertThat(get("/v1/count").status()).isEqualTo(200);
         List<Wiretap> stalled = new ArrayList<>();
         for (int i = 0; i < 100; i++) {
             stalled.add(connect().send(csvHead("Content-Length: 30000000")).send("1,2\n"));

@@ -93,7 +93,6 @@ class RouteLimitsTest extends Served {
             answered.join();
         };
         String producer = token(Role.INGEST);
-        assertThat(call("GET /v1/status", producer).status()).isEqualTo(200);
         List<Wiretap> crowd = new ArrayList<>();
         try {
             for (int i = 0; i < 60; i++) {

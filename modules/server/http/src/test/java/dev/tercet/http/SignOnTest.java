@@ -14,9 +14,13 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,12 +59,53 @@ class SignOnTest extends Served {
                 Map.of("client_id", "wiki"),
                 Map.of("appid", "wiki"),
                 Map.of("cid", "wiki"),
+                Map.of("client_id", "tercet", "scope", "openid profile"),
+                Map.of("azp", "tercet", "scp", List.of("api.read")),
+                Map.of("azp", "tercet", "scope", "api.read", "nonce", "another application's"),
+                Map.of("aud", List.of("tercet", "api"), "azp", "tercet", "scope", "api.read"),
+                Map.of("aud", List.of("tercet", "api"), "azp", "tercet", "scope", "api.read", "nonce", ownNonce()),
                 Map.of("typ", "Bearer"),
                 Map.of("token_use", "access"))) {
             assertThat(statusWith(provider.sign(nils(foreign))))
                     .as("%s", foreign)
                     .isEqualTo(401);
         }
+    }
+
+    @Test
+    void aProviderMayPutTheScopeIntoItsIdTokensButNoAccessTokenRenewsASignIn() throws IOException {
+        String scoped = provider.sign(nils(Map.of("scp", "openid")));
+        String first = provider.sign(nils(Map.of("scp", "openid", "nonce", ownNonce())));
+        String ordinary = provider.sign(nils(Map.of("nonce", ownNonce())));
+        String hashed = provider.sign(
+                nils(Map.of("aud", List.of("tercet", "project"), "azp", "tercet", "scope", "openid", "at_hash", "x")));
+
+        assertThat(List.of(first, first + "~" + scoped, hashed, ordinary + "~" + scoped, scoped + "~" + ordinary))
+                .map(this::statusWith)
+                .containsExactly(200, 200, 200, 401, 401);
+    }
+
+    /** One address has room for five first checks. */
+    @Test
+    void aBurstWithOneNewTokenSharesItsFirstCheck() throws IOException {
+        restartWith(new Limits(40, 64 << 20, 64, 12, 8, 50_000, 600_000, 200));
+        provider.givesKeys = new CompletableFuture<>();
+        String request = Wiretap.head("GET /v1/count", provider.sign(nils(Map.of())));
+        List<Wiretap> burst = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            burst.add(connect().send(request));
+        }
+        provider.givesKeys.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
+
+        for (Wiretap wire : burst) {
+            try (wire) {
+                assertThat(wire.reply().status()).isEqualTo(200);
+            }
+        }
+    }
+
+    private static String ownNonce() {
+        return SignInClaims.nonceAt(Instant.now()).getValue();
     }
 
     @Test
