@@ -1,5 +1,6 @@
 package dev.tercet.query;
 
+import dev.tercet.api.Answers;
 import dev.tercet.api.Answers.Neighbour;
 import dev.tercet.api.Answers.Subscriber;
 import dev.tercet.cluster.FanOut;
@@ -63,7 +64,7 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
     /** Begins to read the numbers' contacts at an earlier epoch. The guess is empty if they are too many, or the read fails. */
     Supplier<long[]> guess(List<Long> numbers, int maxContacts, long epoch) {
         QueryTuning tuning = platform.tuning().query();
-        int most = (int) Math.min(NUMBERS_AT_ONCE, entriesAtOnce() / (maxContacts + 1L));
+        int most = (int) mostUnseen(maxContacts);
         if (numbers.size() > MOST_GUESSED || most == 0) {
             return () -> new long[0];
         }
@@ -149,6 +150,14 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
         return Math.min(platform.tuning().query().nearEntriesAtOnce, new RowRoom(platform, budget).mostEntries());
     }
 
+    /**
+     * How many rows may be read without a look at their counts. A low limit allows no more than the usual one, since a duty
+     * that counts few of a hub's contacts goes through all of its row, whatever the limit.
+     */
+    private long mostUnseen(int maxContacts) {
+        return entriesAtOnce() / (Math.max(maxContacts, Answers.USUAL_MAX_CONTACTS) + 1L);
+    }
+
     private List<Neighbour> stepByStep(long[] given, Question question, Read read) {
         QueryTuning tuning = platform.tuning().query();
         long[][] direct = contacts.rows(given, question.epoch, tuning.nearRows, read);
@@ -175,7 +184,7 @@ record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
     private List<Lot> lotsOf(List<Long> numbers, Question question, Read read) {
         long atOnce = entriesAtOnce();
         long worst = numbers.size() * (question.maxContacts + 1L);
-        if (worst <= atOnce && numbers.size() <= NUMBERS_AT_ONCE) {
+        if (numbers.size() <= mostUnseen(question.maxContacts)) {
             return List.of(new Lot(numbers, worst, numbers.isEmpty() ? 0 : question.maxContacts));
         }
         List<Lot> lots = new ArrayList<>();
