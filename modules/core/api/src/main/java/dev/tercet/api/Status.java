@@ -2,6 +2,7 @@ package dev.tercet.api;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param repairs what has fewer verified copies than it should; empty when redundancy is whole
  * @param shortages the disks, buffers, machines and speed for lack of which batches are refused
  * @param moves the replicas that are being copied, or are waiting for their turn
+ * @param scannedThrough how far the search for rings has got, as this node last read it; null before the first scan
  */
 public record Status(
         long watermark,
@@ -33,7 +35,8 @@ public record Status(
         List<Node> nodes,
         List<Buffer> buffers,
         List<Link> links,
-        Headroom headroom) {
+        Headroom headroom,
+        @Nullable Long scannedThrough) {
     public Status {
         // An older release does not report it.
         headroom = Objects.requireNonNullElse(headroom, Headroom.UNKNOWN);
@@ -41,6 +44,16 @@ public record Status(
 
     /** The shortage of an overload is these words and a site's name. Unlike the others, it is no fault of the cluster. */
     public static final String OVERLOAD = "more than can be counted is being sent to ";
+
+    /** Scans trail T by under 10 s, and a node reads their position every 10 s. */
+    private static final long SEARCH_BEHIND_MILLIS = 60_000;
+
+    /** How far the search for rings is behind T, if that is so far that a quiet inbox is not a current one. */
+    public Optional<Duration> searchBehind() {
+        return Optional.ofNullable(scannedThrough)
+                .filter(through -> watermark - through > SEARCH_BEHIND_MILLIS)
+                .map(through -> Duration.ofMillis(watermark - through));
+    }
 
     /** The percent of its time that the busiest leader is idle. The cluster falls behind when there is none left. */
     public OptionalInt reservePercent() {

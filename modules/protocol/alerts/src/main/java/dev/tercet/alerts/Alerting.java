@@ -8,6 +8,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.query.Answerer;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -49,6 +50,11 @@ public final class Alerting {
 
     public Alerts alerts() {
         return inbox;
+    }
+
+    /** How far the scans for rings have got, as of the last upkeep. Empty before the first scan. */
+    public Optional<Long> scannedThrough() {
+        return scanner.lastRead();
     }
 
     /** Whether this node has made sure that no page of alerts depends on the nodes that are leaving. */
@@ -109,6 +115,8 @@ public final class Alerting {
             try {
                 if (membership.peers().isSiteLeader()) {
                     scanner.watch(isFirst());
+                } else {
+                    scanner.scannedThrough();
                 }
                 store.deleteReplaced();
                 store.tidy(membership.peers().isSiteLeader());

@@ -17,6 +17,7 @@ import dev.tercet.reads.EdgeChanges.Place;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -59,6 +60,10 @@ final class Scanner {
 
     private final Document<Position> position;
     private long scannedThrough;
+
+    /** The newest position that this node has read for any reason. Only {@link #learn} may move the one above. */
+    private long lastRead;
+
     private @Nullable String standIn;
     private @Nullable Position watched;
     private long lastWatermark;
@@ -157,13 +162,20 @@ final class Scanner {
         long through = Math.max(latest.scannedThrough, firstStamp());
         costlyFailures = through == scannedThrough ? costlyFailures : 0;
         scannedThrough = through;
+        lastRead = Math.max(lastRead, latest.scannedThrough);
         standIn = latest.standIn;
         return latest;
     }
 
     /** The alerts of all rings that were found up to this stamp are saved. */
     long scannedThrough() {
-        return position.read().value().scannedThrough;
+        long through = position.read().value().scannedThrough;
+        lastRead = Math.max(lastRead, through);
+        return through;
+    }
+
+    Optional<Long> lastRead() {
+        return Optional.of(lastRead).filter(through -> through > 0);
     }
 
     /**

@@ -72,7 +72,16 @@ final class ControlPlane implements Operations {
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
         HeadroomMeter meter = new HeadroomMeter(platform.tuning().engine());
-        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages, meter);
+        page = new StatusPage(
+                lateMillis,
+                configured,
+                membership,
+                redundancy,
+                moves,
+                leaps,
+                lanes::shortages,
+                meter,
+                alerting::scannedThrough);
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         previews = new Previews(state, changes, lanes, reports);
         tokens = new TokenRegistry(

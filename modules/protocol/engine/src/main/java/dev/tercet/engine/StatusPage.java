@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +44,7 @@ final class StatusPage {
     private final Leaps leaps;
     private final Supplier<List<String>> ingestShortages;
     private final HeadroomMeter meter;
+    private final Supplier<Optional<Long>> scannedThrough;
 
     /** Status shows every part of the membership, so it is given the whole. */
     StatusPage(
@@ -53,7 +55,9 @@ final class StatusPage {
             MoveReport moves,
             Leaps leaps,
             Supplier<List<String>> ingestShortages,
-            HeadroomMeter meter) {
+            HeadroomMeter meter,
+            Supplier<Optional<Long>> scannedThrough) {
+        this.scannedThrough = scannedThrough;
         this.meter = meter;
         this.lateMillis = lateMillis;
         this.configured = configured;
@@ -101,7 +105,8 @@ final class StatusPage {
                 nodes,
                 buffers,
                 siteLinks,
-                headroom(freshness, shortages));
+                headroom(freshness, shortages),
+                scannedThrough.get().orElse(null));
     }
 
     private Headroom headroom(Status.State freshness, List<String> shortages) {

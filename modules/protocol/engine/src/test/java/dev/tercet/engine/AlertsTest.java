@@ -952,6 +952,27 @@ class AlertsTest {
                 .allMatch(firstSeen -> firstSeen < formed - HOUR_MILLIS);
     }
 
+    /** The other nodes start again without their scans. Node c-2 is no site's leader, and so never takes them over. */
+    @Test
+    void everyNodesStatusSaysWhenTheSearchForRingsIsBehind() {
+        start(20);
+        world.runFor(2 * SCANNED_MILLIS);
+        assertThat(status().scannedThrough()).isGreaterThan(status().watermark() - 30_000);
+        assertThat(status().searchBehind()).isEmpty();
+
+        isWatching = false;
+        world.machines().stream()
+                .filter(machine -> !machine.name().equals("c-2"))
+                .forEach(machine -> {
+                    machine.kill();
+                    boot(machine);
+                });
+        world.runFor(80_000);
+
+        assertThat(status().state()).isEqualTo(Status.State.FRESH);
+        assertThat(status().searchBehind()).isPresent();
+    }
+
     private long edgesAt(Moment moment) {
         return world.machine("b-2")
                 .call(() -> engines.get("b-2").answers().count(moment))

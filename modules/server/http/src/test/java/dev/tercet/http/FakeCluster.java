@@ -281,7 +281,8 @@ final class FakeCluster implements Ingest, Answers, Operations {
                         100,
                         new Headroom.Capacity(400, 25, false, Headroom.Resource.PROCESSORS, "oslo-1"),
                         new Headroom.Supply("oslo-1", 86_400),
-                        new Headroom.Supply("oslo-1", 3_600)));
+                        new Headroom.Supply("oslo-1", 3_600)),
+                START);
     }
 
     @Override

@@ -42,7 +42,8 @@ record LinkCounters(Path file) implements UnaryOperator<Status> {
                 status.nodes(),
                 status.buffers(),
                 links,
-                status.headroom());
+                status.headroom(),
+                status.scannedThrough());
     }
 
     private static long bytes(List<Counter> counters, Status.Link link) {

@@ -31,7 +31,8 @@ class LinkCountersTest {
                 List.of(),
                 List.of(),
                 links,
-                Headroom.UNKNOWN);
+                Headroom.UNKNOWN,
+                7L);
         LinkCounters counters = new LinkCounters(folder.resolve("counters.json"));
         assertThat(counters.apply(status)).isEqualTo(status);
         Files.writeString(counters.file(), "[{\"from\": \"b\", \"to\": \"a\", \"bytes\": 70}]");

@@ -126,6 +126,9 @@ final class StatusCommand implements Callable<Integer> {
         lines.add(status.redundant() ? "Redundancy is whole." : "Redundancy is NOT whole:");
         status.repairs().forEach(repair -> lines.add("  " + repair));
         status.shortages().forEach(shortage -> lines.add("Batches are REFUSED: " + shortage));
+        status.searchBehind()
+                .ifPresent(behind -> lines.add("The search for rings is " + behind.toSeconds()
+                        + " s BEHIND T, so later rings have no alerts yet."));
         if (!status.moves().isEmpty()) {
             lines.add(progress(status.moves()));
         }
