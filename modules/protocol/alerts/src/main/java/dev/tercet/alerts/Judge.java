@@ -22,6 +22,9 @@ record Judge(
     /** Such a group has one chance in a thousand to appear anywhere by coincidence. */
     static final double MIN_SCORE = 3;
 
+    /** It explains why a group that is no ring by itself was raised. */
+    static final String WATCHED = " A member is on the watch-list.";
+
     /** About this many edges of a network make one group in which a coincidence could happen just now. */
     private static final int EDGES_PER_CHANCE = 10_000;
 
@@ -94,7 +97,7 @@ record Judge(
                         .orElse(stamp),
                 Math.round(10 * Math.max(score(group), MIN_SCORE)) / 10.0,
                 group.closed(),
-                group.reason(neighbourhood, pace) + (group.hasAnyOf(watched) ? " A member is on the watch-list." : ""));
+                group.reason(neighbourhood, pace) + (group.hasAnyOf(watched) ? WATCHED : ""));
     }
 
     private double score(Group group) {

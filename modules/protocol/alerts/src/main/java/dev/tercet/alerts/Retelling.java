@@ -28,8 +28,11 @@ record Retelling(long closed, String reason) {
             return new Retelling(
                     alert.closed(), SlowRings.reason(alert.members().size(), links) + ending);
         }
+        boolean wasWatched =
+                WatchedTriangles.gave(alert.reason()) || alert.reason().contains(Judge.WATCHED);
+        String formation = group.formation() + "." + (wasWatched ? Judge.WATCHED : "");
         return hour.map(found -> new Retelling(found.triangles().size(), found.reason() + ending))
-                .orElseGet(() -> new Retelling(group.closed(), group.formation() + "." + ending));
+                .orElseGet(() -> new Retelling(group.closed(), formation + ending));
     }
 
     /** The watched number is a corner of every triangle, so no member has more links. It may have left the list since. */
