@@ -105,6 +105,16 @@ public interface Ingest {
     }
 
     /**
+     * Whether this site has a batch with the same producer and sequence, or with the same moves of offsets. Saving it again
+     * then costs nothing, and gives its first stamp or a conflict. Fails with NOT_READY if its lane cannot tell.
+     *
+     * @param spentMillis the time that the batch has already used
+     */
+    default boolean isResend(Batch batch, long spentMillis) {
+        return false;
+    }
+
+    /**
      * Fails with HISTORY_GONE if the batch's site may have forgotten it.
      *
      * @param spentMillis the time that a batch has already used, if the look-up is made on its behalf
@@ -140,8 +150,12 @@ public interface Ingest {
         return SavedBatches.NONE;
     }
 
-    /** Fails with NOT_READY unless every lane of this site answers. */
-    default Offsets offsetsIn(String topic) {
+    /**
+     * Fails with NOT_READY unless every lane of this site answers.
+     *
+     * @param asker the name of a token
+     */
+    default Offsets offsetsIn(String topic, String asker) {
         throw new TercetException(ErrorCode.NOT_FOUND, "no offsets are kept here");
     }
 

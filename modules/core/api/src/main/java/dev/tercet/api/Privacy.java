@@ -54,16 +54,20 @@ public interface Privacy {
      *
      * @param last when the page's last erasure was done, or 0 if it has none
      * @param erased when each of the given numbers was last erased, as far as this page tells
+     * @param complete see {@link OrderPage}
      */
     record Matches(
-            long last, Map<Long, Long> erased, @Nullable String next) {
+            long last,
+            Map<Long, Long> erased,
+            boolean complete,
+            @Nullable String next) {
         public static Matches of(OrderPage page, List<Long> numbers) {
             Map<String, Long> done = new HashMap<>();
             page.erasures.forEach(order -> order.fingerprints.forEach(one -> done.merge(one, order.done, Math::max)));
             Map<Long, Long> erased = new TreeMap<>();
             numbers.forEach(number -> erased.computeIfAbsent(number, _ -> done.get(fingerprint(page.salt, number))));
             return new Matches(
-                    page.erasures.stream().mapToLong(Order::done).max().orElse(0), erased, page.next);
+                    page.erasures.stream().mapToLong(Order::done).max().orElse(0), erased, page.complete, page.next);
         }
     }
 

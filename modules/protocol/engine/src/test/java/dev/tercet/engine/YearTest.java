@@ -65,7 +65,7 @@ class YearTest {
             assertThatThrownBy(
                             () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "month-1", 0)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
-            assertThat(cluster.call("a-1", engine -> engine.ingest().offsetsIn("idle"))
+            assertThat(cluster.call("a-1", engine -> engine.ingest().offsetsIn("idle", "source"))
                             .offsets())
                     .as("an offset, which outlives all receipts")
                     .extracting(Offsets.Entry::offset)

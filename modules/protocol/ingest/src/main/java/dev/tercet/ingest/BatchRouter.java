@@ -49,7 +49,13 @@ final class BatchRouter {
     /** @param batch null for one without a producer */
     record RoomCheck(LaneId lane, @Nullable BatchId batch, long likelyRecords) {}
 
-    record ResendCheck(LaneId lane, BatchId batch) {}
+    /**
+     * It has either the batch's id or its advance.
+     *
+     * @param sureWithinMillis the time for a leader to make sure that it still leads before it says no, or 0 if it need not
+     */
+    record ResendCheck(
+            LaneId lane, @Nullable BatchId batch, Offsets.@Nullable Advance advance, long sureWithinMillis) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(BatchRouter.class);
     private static final Rpc<Delivery, Saved> SAVE = new Rpc<>("lane-save", Delivery.class, Saved.class);
@@ -106,7 +112,8 @@ final class BatchRouter {
      * with a producer or offsets is retried, since another could be saved twice and told the later stamp; and no later failure is
      * reported as a refusal.
      */
-    Ingest.Receipt save(Ingest.Batch batch, CostGate costs, LongSupplier spentMillis) {
+    Ingest.Receipt save(Ingest.Batch given, CostGate costs, LongSupplier spentMillis) {
+        Ingest.Batch batch = inFormat(given);
         // The clock is read first, so that a pause in between can only shorten the time.
         // A node that keeps pausing gives up sooner, since its next pause may come just when the reply is due.
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis)
@@ -118,11 +125,7 @@ final class BatchRouter {
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
             checkRoom(batch.producer(), batch.sequence(), batch.records().size());
         }
-        if (batch.head() != null) {
-            OffsetLookup.requireFormat(state.record());
-        }
-        Offsets.Advance advance = batch.advance();
-        Supplier<LaneId> lane = advance == null ? () -> laneFor(batch.producer(), batch.sequence()) : laneOf(advance);
+        Supplier<LaneId> lane = laneOf(batch);
         long steps = costs.weigh(batch, stampBy);
         timing.ended("to be weighed");
         StoredBatch stored = encode(batch, stampBy);
@@ -219,8 +222,22 @@ final class BatchRouter {
         return open.isEmpty() ? lanes.getFirst() : open.get(Math.floorMod(nextLane++, open.size()));
     }
 
+    /** Nodes of format 11 would take an owner's offsets for everybody's. */
+    private Ingest.Batch inFormat(Ingest.Batch batch) {
+        Offsets.Head head = batch.head();
+        if (head == null) {
+            return batch;
+        }
+        OffsetLookup.requireFormat(state.record());
+        return state.record().format() < Offsets.OWNERS_FORMAT ? batch.moving(head.ownedBy(null)) : batch;
+    }
+
     /** Only one lane of a site can tell where a partition's offset is. Partitions go to the lanes in turn. */
-    private Supplier<LaneId> laneOf(Offsets.Advance advance) {
+    private Supplier<LaneId> laneOf(Ingest.Batch batch) {
+        Offsets.Advance advance = batch.advance();
+        if (advance == null) {
+            return () -> laneFor(batch.producer(), batch.sequence());
+        }
         int lanes = state.record().settings().lanesPerSite();
         int first = advance.moves().getFirst().partition();
         if (advance.moves().stream().anyMatch(move -> move.partition() % lanes != first % lanes)) {
@@ -305,28 +322,51 @@ final class BatchRouter {
         return leadership.lane(check.lane).refuses(check.batch, check.likelyRecords);
     }
 
-    /** A resend costs nothing to count. Unlike a look-up, this stays within the site, and its "no" promises nothing. */
-    private boolean isKnownResend(Ingest.Batch batch, Deadline deadline) {
-        String producer = batch.producer();
-        if (producer == null) {
-            return false;
+    /** See {@link Ingest#isResend}. It is for a batch that would be refused otherwise, so it waits for a sure answer. */
+    boolean isResend(Ingest.Batch given, Deadline deadline) {
+        Ingest.Batch batch = inFormat(given);
+        Supplier<LaneId> lane = laneOf(batch);
+        while (true) {
+            try {
+                return askLane(batch, lane.get(), Math.max(1, deadline.remainingMillis()), true);
+            } catch (TercetException failingOver) {
+                if (deadline.remainingMillis() <= pollMillis) {
+                    throw notReady("cannot tell whether this batch is a resend: " + failingOver.getMessage());
+                }
+                scheduler.sleep(pollMillis);
+            }
         }
-        ResendCheck check =
-                new ResendCheck(laneFor(producer, batch.sequence()), BatchId.of(producer, batch.sequence()));
-        String leader = localLeader(check.lane).orElse(state.self());
-        long timeoutMillis = Math.min(tuning.roomCheckMillis, deadline.remainingMillis());
+    }
+
+    /** A resend costs nothing to count. This is asked of many batches, so it is quick, and its "no" promises nothing. */
+    private boolean isKnownResend(Ingest.Batch batch, Deadline deadline) {
         try {
-            return leader.equals(state.self())
-                    ? has(check)
-                    : state.record().format() >= CostGate.LARGE_TICKETS_FORMAT
-                            && scheduler.await(network.call(leader, HAS, check, timeoutMillis));
+            return askLane(
+                    batch, laneOf(batch).get(), Math.min(tuning.roomCheckMillis, deadline.remainingMillis()), false);
         } catch (TercetException failingOver) {
             return false;
         }
     }
 
+    private boolean askLane(Ingest.Batch batch, LaneId lane, long timeoutMillis, boolean mustBeSure) {
+        String producer = batch.producer();
+        if (producer == null && batch.advance() == null) {
+            return false;
+        }
+        ResendCheck check = new ResendCheck(
+                lane,
+                producer == null ? null : BatchId.of(producer, batch.sequence()),
+                batch.advance(),
+                mustBeSure ? timeoutMillis : 0);
+        String leader = localLeader(lane).orElse(state.self());
+        return leader.equals(state.self())
+                ? has(check)
+                : (mustBeSure || state.record().format() >= CostGate.LARGE_TICKETS_FORMAT)
+                        && scheduler.await(network.call(leader, HAS, check, timeoutMillis));
+    }
+
     private boolean has(ResendCheck check) {
-        return leadership.lane(check.lane).has(check.batch);
+        return leadership.lane(check.lane).has(check);
     }
 
     /** Counts a refusal, and tells this node's controller of an overload, which another node may have found. */

@@ -12,8 +12,8 @@ import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -25,25 +25,25 @@ final class CostLimit {
     private final long maxSteps;
     private final long costlySteps;
     private final Scales scales;
-    private final ToLongFunction<Ingest.Batch> stamps;
+    private final BiPredicate<Ingest.Batch, Deadline> isResend;
     private Function<long[], Edges> graph = _ -> new Edges(0);
 
     /**
      * @param contacts how many each subscriber has
-     * @param stamps of a batch that has a producer; fails with NOT_FOUND if it is not saved
+     * @param isResend a resend must get its stamp, although its own edges have made it look costlier since
      */
     CostLimit(
             Platform platform,
             int parts,
             Function<List<Long>, Map<Long, Long>> contacts,
-            ToLongFunction<Ingest.Batch> stamps) {
+            BiPredicate<Ingest.Batch, Deadline> isResend) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
         this.maxSteps = parts * tuning.batchStepsPerPart;
         this.costlySteps = Math.min(maxSteps, parts * tuning.batchStepsPerThread * platform.threads());
         this.scales = new Scales(platform, contacts);
-        this.stamps = stamps;
+        this.isResend = isResend;
     }
 
     /** Returns the steps of a costly batch. Any other gets 0, since the number of its records says enough. */
@@ -55,7 +55,7 @@ final class CostLimit {
         long limit = Math.clamp(ordinarySteps, costlySteps, maxSteps);
         if (steps <= limit) {
             return steps > ordinarySteps ? steps : 0;
-        } else if (isSaved(batch, deadline)) {
+        } else if (isResend.test(batch, deadline)) {
             return 0;
         } else if (stepsOfNewEdges(estimate, deadline) <= limit) {
             // The sample may have missed some new edges, so the batch waits its turn among the costly ones.
@@ -97,23 +97,5 @@ final class CostLimit {
     /** The most that a costly batch may have. */
     long costlySteps() {
         return costlySteps;
-    }
-
-    /** A resend must get its stamp, although its own edges have made it look costlier since. */
-    private boolean isSaved(Ingest.Batch batch, Deadline deadline) {
-        if (batch.producer() == null) {
-            return false;
-        }
-        try {
-            scheduler.await(platform.scope().async(() -> stamps.applyAsLong(batch)), deadline.remainingMillis());
-            return true;
-        } catch (TercetException failure) {
-            // One that is forgotten would be saved anew.
-            if (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.HISTORY_GONE) {
-                return false;
-            }
-            throw new TercetException(
-                    ErrorCode.NOT_READY, "cannot tell whether this batch is a resend: " + failure.getMessage());
-        }
     }
 }

@@ -277,7 +277,7 @@ final class Lane {
             awaitReceipts(stampBy.get());
         }
         timing.ended("for the new leader to be ready");
-        OptionalLong moved = epochOfMove(advance);
+        OptionalLong moved = epochOfMove(advance, batch);
         if (moved.isPresent()) {
             return moved;
         }
@@ -294,7 +294,7 @@ final class Lane {
         if (batchId != null && isResend(batchId)) {
             return originalEpoch(batchId, batch.contentHash(), deadline);
         }
-        moved = epochOfMove(advance);
+        moved = epochOfMove(advance, batch);
         if (moved.isPresent()) {
             return moved;
         }
@@ -321,8 +321,8 @@ final class Lane {
     }
 
     /** See {@link OffsetTable#check}. */
-    private OptionalLong epochOfMove(Offsets.@Nullable Advance advance) {
-        return advance == null ? OptionalLong.empty() : receipts().offsets.check(advance);
+    private OptionalLong epochOfMove(Offsets.@Nullable Advance advance, StoredBatch batch) {
+        return advance == null ? OptionalLong.empty() : receipts().offsets.check(advance, batch.contentHash());
     }
 
     /** Has all that was acknowledged before this call. */
@@ -341,9 +341,15 @@ final class Lane {
         }
     }
 
-    /** Whether the batch is known to have a stamp. */
-    boolean has(BatchId batch) {
-        return receipts != null && isResend(batch);
+    /** Whether the batch has a stamp. Fails with NOT_READY while the receipts are being read. */
+    boolean has(BatchRouter.ResendCheck check) {
+        Offsets.Advance advance = check.advance();
+        if (advance == null ? isResend(check.batch()) : receipts().offsets.has(advance)) {
+            return true;
+        } else if (check.sureWithinMillis() > 0) {
+            confirmLeader(Deadline.after(scheduler, check.sureWithinMillis()));
+        }
+        return false;
     }
 
     /** @param batch null for one without a producer */
@@ -427,6 +433,8 @@ final class Lane {
         BatchId batchId = batch.id();
         if (batchId != null) {
             receipts().checkRoomFor(batchId, batch.sender());
+        } else if (advance != null) {
+            receipts().checkRoomFor(advance);
         }
         Stamper.Append append = stamper.stamp(batch, epoch, uplink.isBulky(batch));
         gate.stamped(append.epoch(), batch.records());

@@ -25,7 +25,6 @@ import dev.tercet.platform.tuning.Tuning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -107,12 +106,11 @@ public final class Lanes implements Ingest {
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership, inherited);
         offsets = new OffsetLookup(platform, state, peers, crossSite);
         listing = new BatchListing(platform, membership, inherited);
-        String site = state.record().topology().sites().get(state.site()).name();
         costLimit = new CostLimit(
                 platform,
                 state.record().layout().parts(),
                 subscribers -> contacts.apply(subscribers),
-                batch -> stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence()));
+                router::isResend);
         costs = new CostGate(platform, state, peers, crossSite, health, costLimit);
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
@@ -218,8 +216,14 @@ public final class Lanes implements Ingest {
     }
 
     @Override
-    public Offsets offsetsIn(String topic) {
-        return offsets.lookUp(topic);
+    public Offsets offsetsIn(String topic, String asker) {
+        return offsets.lookUp(topic, asker);
+    }
+
+    @Override
+    public boolean isResend(Batch batch, long spentMillis) {
+        long leftMillis = platform.tuning().ingest().replyMillis - spentMillis;
+        return router.isResend(batch, Deadline.after(platform.scheduler(), leftMillis));
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.IngestTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,13 +33,16 @@ final class OffsetLookup {
 
     private final Scheduler scheduler;
     private final long timeoutMillis;
+    private final IngestTuning tuning;
     private final ClusterState state;
     private final Peers peers;
     private final CrossSiteCalls crossSite;
+    private long nextLongAnswerMillis = Long.MIN_VALUE;
 
     OffsetLookup(Platform platform, ClusterState state, Peers peers, CrossSiteCalls crossSite) {
         this.scheduler = platform.scheduler();
         this.timeoutMillis = platform.tuning().deadlines().lateMillis;
+        this.tuning = platform.tuning().ingest();
         this.state = state;
         this.peers = peers;
         this.crossSite = crossSite;
@@ -56,14 +60,28 @@ final class OffsetLookup {
     }
 
     void serve(Network network, Leadership leadership) {
-        network.serve(
-                OFFSETS,
-                question -> new Answer(leadership
-                        .lane(question.lane)
-                        .offsetsIn(question.topic, Deadline.after(scheduler, timeoutMillis))));
+        network.serve(OFFSETS, question -> {
+            Deadline deadline = Deadline.after(scheduler, timeoutMillis);
+            List<OffsetTable.Kept> offsets = leadership.lane(question.lane).offsetsIn(question.topic, deadline);
+            if (offsets.size() > tuning.fewOffsets) {
+                awaitTurn(offsets.size(), deadline);
+            }
+            return new Answer(offsets);
+        });
     }
 
-    Offsets lookUp(String topic) {
+    /** An answer is written, and read at the node that asks, in the turn that also seals epochs. */
+    private void awaitTurn(int offsets, Deadline deadline) {
+        long now = scheduler.monotonicMillis();
+        long turn = Math.max(now, nextLongAnswerMillis);
+        if (turn - now >= deadline.remainingMillis()) {
+            throw new TercetException(ErrorCode.NOT_READY, state.self() + " is asked for too many offsets just now");
+        }
+        nextLongAnswerMillis = turn + 1_000L * offsets / tuning.offsetsToldPerS;
+        scheduler.sleep(turn - now);
+    }
+
+    Offsets lookUp(String topic, String asker) {
         ClusterRecord record = state.record();
         requireFormat(record);
         Map<LaneId, CompletableFuture<Answer>> answers = new TreeMap<>();
@@ -79,7 +97,8 @@ final class OffsetLookup {
                             kept.key().group(),
                             kept.key().partition(),
                             kept.offset(),
-                            record.settings().stampOf(kept.epoch())));
+                            record.settings().stampOf(kept.epoch()),
+                            kept.owner()));
                 }
             } catch (TercetException silent) {
                 if (lane.site() == state.site()) {
@@ -91,11 +110,13 @@ final class OffsetLookup {
                 unheard.add(site);
             }
         });
-        return new Offsets(
-                record.topology().siteName(state.site()),
+        String ownSite = record.topology().siteName(state.site());
+        return scheduler.offload(() -> Offsets.seenBy(
+                record.format() < Offsets.OWNERS_FORMAT ? null : asker,
+                ownSite,
                 record.settings().lanesPerSite(),
                 entries,
-                List.copyOf(unheard));
+                List.copyOf(unheard)));
     }
 
     private CompletableFuture<Answer> ask(Question question) {

@@ -2,70 +2,90 @@ package dev.tercet.ingest;
 
 import dev.tercet.api.Offsets;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Offsets} that one lane's batches have moved. They are in those batches, and {@link Receipts} copies them to
  * its log before the lane is trimmed, and again before its own log is. So they do not expire.
  *
- * <pre>
- * record = kind (1 byte) | a list of {@link Kept}, as JSON
- * </pre>
+ * <p>Each owner has offsets of its own, and no batch changes another's. Until an owner has moved one, it may begin from
+ * anybody's. Those of format 11 have no owner, and stand for everybody's until then.
  */
 final class OffsetTable {
-    /** Begins its records in the receipts' log. */
-    static final byte KIND = 0x42;
-
-    private static final int IN_A_RECORD = 1_000;
+    /** An owner may grow to this many times the room that is still free, so the first few get all that they may keep. */
+    private static final int SHARE_OF_FREE_ROOM = 2;
 
     record Key(String topic, String group, int partition) {}
 
-    record Kept(Key key, String offset, long epoch) {}
+    /** @param content the hash of the records with which it was moved. Null in format 11, like the owner */
+    record Kept(
+            Key key,
+            String offset,
+            long epoch,
+            @Nullable String owner,
+            @Nullable Long content) {}
 
+    private static final class Share {
+        /** The one that was moved longest ago comes first. */
+        final SequencedMap<Key, Kept> kept = new LinkedHashMap<>();
+
+        final SequencedMap<Key, Kept> unsaved = new LinkedHashMap<>();
+
+        /** Where the batches move them that are stamped, but not yet confirmed. */
+        final Map<Key, String> moving = new HashMap<>();
+    }
+
+    private final int mostOfOne;
     private final int capacity;
+    private final Map<@Nullable String, Share> byOwner = new LinkedHashMap<>();
 
-    /** The one that was moved longest ago comes first. */
-    private final SequencedMap<Key, Kept> kept = new LinkedHashMap<>();
-
-    private final SequencedMap<Key, Kept> unsaved = new LinkedHashMap<>();
-
-    /** Those that a batch moves which is stamped, but not yet confirmed. */
-    private final Set<Key> moving = new HashSet<>();
-
-    OffsetTable(int capacity) {
+    OffsetTable(int mostOfOne, int capacity) {
+        this.mostOfOne = mostOfOne;
         this.capacity = capacity;
     }
 
+    /** Whether a batch with these moves has a stamp, if perhaps not yet a confirmed one. */
+    boolean has(Offsets.Advance advance) {
+        Share own = shareOf(advance.owner());
+        return advance.moves().stream()
+                .allMatch(move ->
+                        move.to().equals(own.moving.get(keyOf(advance, move))) || isAt(find(advance, move), move.to()));
+    }
+
     /**
-     * Returns nothing if the batch may be stamped, or its epoch if the offsets are already where it would move them.
-     * Fails with CONFLICT if they are elsewhere, and with NOT_READY while that depends on an unconfirmed batch.
+     * Returns nothing if the batch may be stamped, or its epoch if it has been saved. Fails with CONFLICT if the offsets
+     * are elsewhere, or got there with other records, and with NOT_READY while that depends on an unconfirmed batch.
      */
-    OptionalLong check(Offsets.Advance advance) {
-        if (keysOf(advance).anyMatch(moving::contains)) {
-            throw new TercetException(ErrorCode.NOT_READY, "an earlier batch of these partitions is not confirmed yet");
-        }
+    OptionalLong check(Offsets.Advance advance, long content) {
+        Share own = shareOf(advance.owner());
         boolean areAllMoved = true;
         boolean areAllUnmoved = true;
         long epoch = 0;
         for (Offsets.Move move : advance.moves()) {
-            Kept found = kept.get(keyOf(advance, move));
-            String offset = found == null ? null : found.offset;
-            areAllMoved &= move.to().equals(offset);
-            areAllUnmoved &= Objects.equals(move.from(), offset);
-            epoch = Math.max(epoch, found == null ? 0 : found.epoch);
+            Key key = keyOf(advance, move);
+            if (own.moving.containsKey(key)) {
+                throw new TercetException(
+                        ErrorCode.NOT_READY, "an earlier batch of these partitions is not confirmed yet");
+            }
+            Kept found = find(advance, move);
+            if (found == null) {
+                areAllMoved = false;
+                areAllUnmoved &= move.from() == null
+                        || byOwner.values().stream().anyMatch(other -> isAt(other.kept.get(key), move.from()));
+            } else {
+                areAllMoved &= isAt(found, move.to()) && Objects.requireNonNullElse(found.content, content) == content;
+                areAllUnmoved &= isAt(found, move.from());
+                epoch = Math.max(epoch, found.epoch);
+            }
         }
         if (!areAllMoved && !areAllUnmoved) {
             throw new TercetException(
@@ -74,74 +94,102 @@ final class OffsetTable {
         return areAllMoved ? OptionalLong.of(epoch) : OptionalLong.empty();
     }
 
-    void stamped(Offsets.Advance advance) {
-        keysOf(advance).forEach(moving::add);
-    }
-
-    void withdrawn(Offsets.Advance advance) {
-        keysOf(advance).forEach(moving::remove);
-    }
-
-    /** Takes the batches in the order of the lane's log. */
-    void confirmed(Offsets.Advance advance, long epoch) {
-        for (Offsets.Move move : advance.moves()) {
-            Kept moved = new Kept(keyOf(advance, move), move.to(), epoch);
-            moving.remove(moved.key);
-            put(kept, moved);
-            put(unsaved, moved);
+    /** Fails with BUFFERS_FULL if the batch's new offsets would take the room that is left for other owners. */
+    void checkRoomFor(Offsets.Advance advance) {
+        Share own = shareOf(advance.owner());
+        int held = own.kept.size();
+        boolean grows = held < mostOfOne
+                && advance.moves().stream().anyMatch(move -> !own.kept.containsKey(keyOf(advance, move)));
+        int all = byOwner.values().stream().mapToInt(share -> share.kept.size()).sum();
+        if (grows && held >= SHARE_OF_FREE_ROOM * (capacity - all)) {
+            throw new TercetException(
+                    ErrorCode.BUFFERS_FULL,
+                    "this token's name has no room for another offset: it has " + held + " of the " + all
+                            + " that its lane keeps; use fewer groups and partitions, or another site");
         }
     }
 
+    void stamped(Offsets.Advance advance) {
+        Share own = byOwner.computeIfAbsent(advance.owner(), _ -> new Share());
+        advance.moves().forEach(move -> own.moving.put(keyOf(advance, move), move.to()));
+    }
+
+    void withdrawn(Offsets.Advance advance) {
+        advance.moves().forEach(move -> shareOf(advance.owner()).moving.remove(keyOf(advance, move)));
+    }
+
+    /** Takes the batches in the order of the lane's log. */
+    void confirmed(Offsets.Advance advance, long content, long epoch) {
+        Share own = byOwner.computeIfAbsent(advance.owner(), _ -> new Share());
+        for (Offsets.Move move : advance.moves()) {
+            Kept moved = new Kept(
+                    keyOf(advance, move), move.to(), epoch, advance.owner(), advance.owner() == null ? null : content);
+            own.moving.remove(moved.key);
+            put(own.kept, moved);
+            put(own.unsaved, moved);
+        }
+    }
+
+    /** Format 11 took texts that are no Unicode, and that no reply can hold. */
     List<Kept> in(String topic) {
-        return kept.values().stream().filter(one -> one.key.topic.equals(topic)).toList();
+        return byOwner.values().stream()
+                .flatMap(share -> share.kept.values().stream())
+                .filter(one -> one.key.topic.equals(topic))
+                .filter(one -> one.owner != null || (Offsets.isText(one.key.group) && Offsets.isText(one.offset)))
+                .toList();
     }
 
     boolean isEmpty() {
-        return kept.isEmpty();
+        return byOwner.values().stream().allMatch(share -> share.kept.isEmpty());
     }
 
     boolean hasUnsaved() {
-        return !unsaved.isEmpty();
+        return byOwner.values().stream().anyMatch(share -> !share.unsaved.isEmpty());
     }
 
-    /** Records of the offsets that have moved since the last call. */
-    List<byte[]> takeUnsaved() {
-        List<byte[]> records = encode(unsaved.values());
-        unsaved.clear();
-        return records;
+    /** The offsets that have moved since the last call, in a list for each owner. */
+    List<List<Kept>> takeUnsaved() {
+        List<List<Kept>> lists = new ArrayList<>();
+        for (Share share : byOwner.values()) {
+            if (!share.unsaved.isEmpty()) {
+                lists.add(List.copyOf(share.unsaved.values()));
+                share.unsaved.clear();
+            }
+        }
+        return lists;
     }
 
-    List<byte[]> encodeAll() {
-        return encode(kept.values());
-    }
-
-    static List<Kept> decode(byte[] record) {
-        return List.of(Json.read(Arrays.copyOfRange(record, 1, record.length), Kept[].class));
+    /** A list for each owner. */
+    List<List<Kept>> all() {
+        return byOwner.values().stream()
+                .map(share -> List.copyOf(share.kept.values()))
+                .toList();
     }
 
     /** Takes the offsets in the order of the receipts' log. */
     void restore(Kept one) {
-        put(kept, one);
+        put(byOwner.computeIfAbsent(one.owner, _ -> new Share()).kept, one);
+    }
+
+    private @Nullable Kept find(Offsets.Advance advance, Offsets.Move move) {
+        Key key = keyOf(advance, move);
+        Kept own = shareOf(advance.owner()).kept.get(key);
+        return own != null ? own : shareOf(null).kept.get(key);
+    }
+
+    private Share shareOf(@Nullable String owner) {
+        return Objects.requireNonNullElseGet(byOwner.get(owner), Share::new);
     }
 
     private void put(SequencedMap<Key, Kept> offsets, Kept one) {
         offsets.putLast(one.key, one);
-        if (offsets.size() > capacity) {
+        if (offsets.size() > mostOfOne) {
             offsets.pollFirstEntry();
         }
     }
 
-    private static List<byte[]> encode(Collection<Kept> offsets) {
-        return offsets.stream()
-                .gather(Gatherers.windowFixed(IN_A_RECORD))
-                .map(Json::write)
-                .map(json ->
-                        ByteBuffer.allocate(1 + json.length).put(KIND).put(json).array())
-                .toList();
-    }
-
-    private static Stream<Key> keysOf(Offsets.Advance advance) {
-        return advance.moves().stream().map(move -> keyOf(advance, move));
+    private static boolean isAt(@Nullable Kept kept, @Nullable String offset) {
+        return kept != null && kept.offset.equals(offset);
     }
 
     private static Key keyOf(Offsets.Advance advance, Offsets.Move move) {

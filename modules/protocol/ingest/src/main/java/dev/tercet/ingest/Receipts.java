@@ -16,7 +16,9 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.IngestTuning;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -37,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * record = version (1 byte) | (id (16) | content hash (8) | sender (2) | epoch (6) | sequence (8))*
  *        | {@link ForgottenBatches}, and then {@link ForgottenRuns}, both written anew before each trimming
- *        | {@link OffsetTable}: those that have moved, and all of them before each trimming
+ *        | {@link OffsetRecords}: the offsets that have moved, and all of them before each trimming
  *        | nothing, which says that receipts through the record's mark are lost
  * </pre>
  *
@@ -64,6 +66,7 @@ final class Receipts {
     private final List<Loss> losses;
     private final Settings settings;
     private final List<Pause> pauses = new ArrayList<>();
+    private final Map<String, TokenBucket> offsetBytesByOwner = new HashMap<>();
     private final long firstMark;
     private long lostThrough = ReplicatedLog.NO_MARK;
     private long trimmedBelow = ReplicatedLog.NO_MARK;
@@ -91,7 +94,7 @@ final class Receipts {
         this.waitingFor = waitingFor;
         this.table = new ReceiptTable(tuning.maxReceipts, scheduler.random().nextLong());
         this.forgotten = new ForgottenRuns(cluster.settings().lanesPerSite());
-        this.offsets = new OffsetTable(tuning.maxOffsets);
+        this.offsets = new OffsetTable(tuning.maxOffsets, tuning.maxOffsetsOfAll);
         this.log = log;
         this.losses = losses;
         this.settings = cluster.settings();
@@ -107,8 +110,8 @@ final class Receipts {
                 forgotten.inexact.addAll(record.bytes());
             } else if (record.bytes()[0] == ForgottenRuns.KIND) {
                 forgotten.replaceWith(record.bytes());
-            } else if (record.bytes()[0] == OffsetTable.KIND) {
-                OffsetTable.decode(record.bytes()).stream()
+            } else if (OffsetRecords.isOne(record.bytes())) {
+                OffsetRecords.decode(record.bytes()).stream()
                         .filter(kept -> !isLost(kept.epoch()))
                         .forEach(offsets::restore);
             } else {
@@ -150,7 +153,7 @@ final class Receipts {
         BatchId id = batch.id();
         Offsets.Advance advance = batch.advance();
         if (advance != null) {
-            offsets.confirmed(advance, epoch);
+            offsets.confirmed(advance, batch.contentHash(), epoch);
         } else if (id != null) {
             long sequence = batch.erasures().isEmpty() ? batch.sequence() : BatchId.OF_AN_ERASURE;
             add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch, batch.sender(), sequence));
@@ -166,6 +169,18 @@ final class Receipts {
                             + " batches that its lane remembers from the last two hours, it sent "
                             + table.sizeOfProducer(id, sender) + ", and its token " + table.sizeOfSender(sender)
                             + "; send fewer and larger batches, or leave out the producer");
+        }
+    }
+
+    /** Fails if the batch's owner has used up its share of the table, or of this log. */
+    void checkRoomFor(Offsets.Advance advance) {
+        offsets.checkRoomFor(advance);
+        TokenBucket bytes = offsetBytesByOwner.get(advance.owner());
+        if (bytes != null && !bytes.hasTokens(scheduler.monotonicMillis())) {
+            throw new TercetException(
+                    ErrorCode.BUFFERS_FULL,
+                    "this token's name moves so many offsets that they would fill its lane's disks; move fewer or"
+                            + " shorter ones, or less often");
         }
     }
 
@@ -237,7 +252,7 @@ final class Receipts {
             byte[] record = encode(table.since(firstUnsaved));
             firstUnsaved = table.end();
             savedMillis = scheduler.monotonicMillis();
-            appendAll(offsets.takeUnsaved());
+            offsets.takeUnsaved().forEach(this::saveMoved);
             advanceTo(scheduler.await(log.append(sealed, record)).mark());
         }
     }
@@ -280,10 +295,27 @@ final class Receipts {
                 return;
             }
             appendAll(List.of(forgotten.inexact.encode(), forgotten.encode()));
-            appendAll(offsets.encodeAll());
+            offsets.all().forEach(this::save);
         }
         trimmedBelow = mark;
         log.trimBelow(mark);
+    }
+
+    private void saveMoved(List<OffsetTable.Kept> ofOneOwner) {
+        long bytes = save(ofOneOwner);
+        String owner = ofOneOwner.getFirst().owner();
+        if (owner != null) {
+            offsetBytesByOwner
+                    .computeIfAbsent(owner, _ -> new TokenBucket(tuning.trimReceiptsMillis, tuning.trimReceiptsMillis))
+                    .take(scheduler.monotonicMillis(), bytes, tuning.offsetBytesPerS);
+        }
+    }
+
+    /** Returns their bytes. */
+    private long save(List<OffsetTable.Kept> ofOneOwner) {
+        List<byte[]> records = scheduler.offload(() -> OffsetRecords.encode(ofOneOwner));
+        appendAll(records);
+        return records.stream().mapToLong(record -> record.length).sum();
     }
 
     /** They keep the log's mark, since they do not complete any further epoch. */

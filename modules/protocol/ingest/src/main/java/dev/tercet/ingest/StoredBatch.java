@@ -28,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  * record = version (1 byte) | named (1) | id (16) | content hash (8) | records (4) | sequence (8)
  *        | edges or erasures, as Sections
  *        or
- *          version 3 (1 byte) | zeros (25) | records (4) | length (4) | an {@link Offsets.Advance}, as JSON | edges
+ *          version 3 (1 byte) | zeros (17) | content hash (8) | records (4)
+ *        | length (4) | an {@link Offsets.Advance}, as JSON | edges
  * </pre>
  *
  * <p>Version 1 has no sequence, and is still written for batches that need none. Version 3 is for those that move offsets.
+ * In format 11 those have no owner, and zeros for a hash.
  *
  * @param id null for a batch without a producer
  * @param records how many were sent, loops and repeats included
@@ -46,7 +48,8 @@ record StoredBatch(@Nullable BatchId id, long sequence, long contentHash, int re
 
     static StoredBatch encode(Ingest.Batch batch, EdgeCodec codec, long seed) {
         BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
-        long contentHash = id == null ? 0 : hash(batch.records(), seed);
+        Offsets.Advance advance = batch.advance();
+        long contentHash = id != null || (advance != null && advance.owner() != null) ? hash(batch.records(), seed) : 0;
         long sequence = id == null ? BatchId.NO_SEQUENCE : batch.sequence();
         Offsets.Head head = batch.head();
         List<byte[]> sections = new ArrayList<>();
@@ -57,16 +60,18 @@ record StoredBatch(@Nullable BatchId id, long sequence, long contentHash, int re
                 });
         byte[] edges = Sections.select(sections, Sections.ALL);
         int records = batch.records().size();
-        Offsets.Advance advance = batch.advance();
-        return (advance == null ? of(id, sequence, contentHash, records, edges) : moving(advance, records, edges))
+        return (advance == null
+                        ? of(id, sequence, contentHash, records, edges)
+                        : moving(advance, contentHash, records, edges))
                 .from(BatchId.senderOf(batch.token()));
     }
 
-    private static StoredBatch moving(Offsets.Advance advance, int records, byte[] edges) {
+    private static StoredBatch moving(Offsets.Advance advance, long contentHash, int records, byte[] edges) {
         byte[] json = Json.write(advance);
         return decode(ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES + json.length + edges.length)
                 .put(MOVING_OFFSETS)
-                .position(HEADER_BYTES - Integer.BYTES)
+                .position(HEADER_BYTES - Integer.BYTES - Long.BYTES)
+                .putLong(contentHash)
                 .putInt(records)
                 .putInt(json.length)
                 .put(json)

@@ -7,7 +7,6 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import java.util.List;
@@ -86,12 +85,7 @@ class CostLimitTest {
     private String outcome(Edges records) {
         machine.setThreads(threads);
         Platform platform = machine.boot();
-        CostLimit limit = new CostLimit(platform, 4, this::contactsOf, _ -> {
-            if (!isSaved) {
-                throw new TercetException(ErrorCode.NOT_FOUND, "no such batch");
-            }
-            return 1;
-        });
+        CostLimit limit = new CostLimit(platform, 4, this::contactsOf, (_, _) -> isSaved);
         return machine.call(() -> {
             try {
                 limit.check(new Ingest.Batch("p", 1, records), Deadline.after(platform.scheduler(), 4_000));

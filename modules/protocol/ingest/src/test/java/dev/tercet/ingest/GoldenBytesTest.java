@@ -50,8 +50,8 @@ class GoldenBytesTest {
                 .moving(new Offsets.Head(advance, List.of(new Offsets.Run(1, 1_800_000_000_000L))));
         byte[] bytes = StoredBatch.encode(sent, new EdgeCodec(new Homes(Topologies.of(2, 1), 0)), 5)
                 .bytes();
-        OffsetTable table = new OffsetTable(1);
-        table.confirmed(advance, 4);
+        OffsetTable table = new OffsetTable(1, 1);
+        table.confirmed(advance, 0, 4);
         StoredBatch stored = StoredBatch.decode(golden(
                 bytes,
                 "030000000000000000000000000000000000000000000000000000000002000000477b22746f706963223a22"
@@ -63,11 +63,34 @@ class GoldenBytesTest {
         EdgeCodec.forEachByDate(stored.edges(), Sections.ALL, date -> (_, _, _) -> dates.add(date));
         assertThat(dates).containsExactly(Dates.live(Dates.of(1_800_000_000_000L)), EdgeCodec.AT_STAMP);
 
-        var read = OffsetTable.decode(golden(
-                table.encodeAll().getFirst(),
+        var read = OffsetRecords.decode(golden(
+                OffsetRecords.encode(table.in("t")).getFirst(),
                 "425b7b226b6579223a7b22746f706963223a2274222c2267726f7570223a2267222c22706172746974696f6e"
                         + "223a317d2c226f6666736574223a2262222c2265706f6368223a347d5d"));
         assertThat(read).isEqualTo(table.in("t")).hasSize(1);
+    }
+
+    /** Only the reading of the offsets is pinned, since zlib may compress the same text in other ways. */
+    @Test
+    void aBatchWhoseOffsetsHaveAnOwnerAndThoseOffsets() {
+        Offsets.Advance advance = new Offsets.Advance("t", "g", List.of(new Offsets.Move(1, "a", "b")), "o");
+        Ingest.Batch sent = new Ingest.Batch(null, 0, Edges.wrap(11, 22)).moving(new Offsets.Head(advance, List.of()));
+        StoredBatch stored = StoredBatch.decode(golden(
+                StoredBatch.encode(sent, new EdgeCodec(new Homes(Topologies.of(2, 1), 0)), 5)
+                        .bytes(),
+                "0300000000000000000000000000000000006a115268946cbbd200000001000000537b22746f706963223a22"
+                        + "74222c2267726f7570223a2267222c226d6f766573223a5b7b22706172746974696f6e223a312c2266726f6d"
+                        + "223a2261222c22746f223a2262227d5d2c226f776e6572223a226f227d01000000091204880500c4220000"));
+        OffsetTable table = new OffsetTable(1, 1);
+        table.confirmed(stored.advance(), stored.contentHash(), 4);
+        byte[] record = HexFormat.of()
+                .parseHex("52789c0d8a410a84301004ffd2670f1a62b2e62be2c10da31b844c88232292bfefdc8aaa9a5f1cf420bc102e"
+                        + "292240d061af7c15e55db9ac559224ce0843ebc0db769268fb6aa3c2f1876055df99aa5a561b390b657dbcb3"
+                        + "66faf46e1cbcb5ce1b6f4c5bfef8b121d6");
+        assertThat(OffsetRecords.decode(record))
+                .isEqualTo(table.in("t"))
+                .isEqualTo(
+                        OffsetRecords.decode(OffsetRecords.encode(table.in("t")).getFirst()));
     }
 
     @Test

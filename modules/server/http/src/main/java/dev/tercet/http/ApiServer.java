@@ -88,7 +88,7 @@ public final class ApiServer implements AutoCloseable {
                 metrics.quota("anonymous requests", limits.connections() / 4));
         metrics.expose(gate.inUse());
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
-        routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
+        routes.addAll(new IngestEndpoints(backend.ingest(), quota, auditCounts, metrics, limits).routes());
         ReadAudit reads = new ReadAudit(audit, auditCounts);
         Floors floors = new Floors();
         routes.addAll(new AnswerEndpoints(backend, floors, reads, metrics, limits).routes());

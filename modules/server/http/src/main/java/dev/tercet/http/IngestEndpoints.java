@@ -4,7 +4,6 @@ import dev.tercet.api.BinaryRecords;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Offsets;
 import dev.tercet.api.Role;
-import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -13,7 +12,6 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,26 +38,25 @@ final class IngestEndpoints {
     /** A time in seconds has this many digits from 2001 to 2286. */
     private static final int DIGITS_OF_SECONDS = 10;
 
-    private final Ingest ingest;
+    /** Each may hold tens of thousands of offsets, in several megabytes. */
+    private static final int OFFSET_LOOK_UPS = 8;
 
+    private final Ingest ingest;
     private final IngestQuota quota;
-    private final RecentStatus status;
     private final AuditCounts audit;
     private final Metrics metrics;
     private final Quota memory;
     private final Quota lookUps;
+    private final Quota offsetLookUps;
 
-    IngestEndpoints(
-            Ingest ingest, IngestQuota quota, RecentStatus status, AuditCounts audit, Metrics metrics, Limits limits) {
-
+    IngestEndpoints(Ingest ingest, IngestQuota quota, AuditCounts audit, Metrics metrics, Limits limits) {
         this.ingest = ingest;
-
         this.quota = quota;
-        this.status = status;
         this.audit = audit;
         this.metrics = metrics;
         this.memory = metrics.quota("batches", limits.batchBytes(), HeapBudget.Use.BATCHES);
         this.lookUps = metrics.quota("batch look-ups", limits.questions());
+        this.offsetLookUps = metrics.quota("offset look-ups", OFFSET_LOOK_UPS);
     }
 
     List<Route> routes() {
@@ -68,7 +65,8 @@ final class IngestEndpoints {
                         .taking("producer", "sequence", "not_after", "called_at", "backfill", "offsets", "runs")
                         .reading(Body.MAX_BYTES)
                         .withOwnQuota(),
-                Route.get("/v1/offsets/{topic}", this::offsets, Role.INGEST, Role.BACKFILL),
+                Route.get("/v1/offsets/{topic}", this::offsets, Role.INGEST, Role.BACKFILL)
+                        .withOwnQuota(),
                 Route.get(
                                 "/v1/batches/{site}/{producer}/{sequence}",
                                 this::lookUp,
@@ -82,8 +80,8 @@ final class IngestEndpoints {
 
     private void offsets(Exchange exchange) throws IOException {
         String topic = exchange.parameters().name("topic");
-        try (Quota.Share _ = lookUps.take(exchange.token().id(), 1)) {
-            exchange.reply(ingest.offsetsIn(topic));
+        try (Quota.Share _ = offsetLookUps.take(exchange.token().id(), 1)) {
+            exchange.reply(ingest.offsetsIn(topic, exchange.token().name()));
         }
     }
 
@@ -125,7 +123,10 @@ final class IngestEndpoints {
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
             boolean hasHead = given.flag("runs") || movesOffsets;
             InputStream body = hasHead ? new BufferedInputStream(exchange.body()) : exchange.body();
-            Offsets.Head head = hasHead ? OffsetHeads.read(body, movesOffsets, share::take) : null;
+            Offsets.Head head = hasHead
+                    ? OffsetHeads.read(body, movesOffsets, share::take)
+                            .ownedBy(exchange.token().name())
+                    : null;
             Ingest.Batch batch = new Ingest.Batch(
                     producer,
                     sequence,
@@ -226,21 +227,16 @@ final class IngestEndpoints {
             quota.take(token, batch.records().size());
             return batch.records().size();
         } catch (TercetException refusal) {
-            if (isSaved(batch, spentMillis.getAsLong())) {
+            if (isResend(batch, spentMillis.getAsLong())) {
                 return 0;
             }
             throw refusal;
         }
     }
 
-    private boolean isSaved(Ingest.Batch batch, long spentMillis) {
-        Optional<String> site = status.get().map(Status::site);
-        String producer = batch.producer();
-        if (producer == null || site.isEmpty()) {
-            return false;
-        }
+    private boolean isResend(Ingest.Batch batch, long spentMillis) {
         try {
-            return ingest.lookUp(site.get(), producer, batch.sequence(), spentMillis) instanceof Ingest.Saved;
+            return ingest.isResend(batch, spentMillis);
         } catch (TercetException unknown) {
             return false;
         }

@@ -1,5 +1,7 @@
 package dev.tercet.http;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectReader;
 import dev.tercet.api.Offsets;
 import dev.tercet.model.Json;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +17,10 @@ final class OffsetHeads {
     /** A line takes about this many times its length on the heap, while it is parsed and saved. */
     private static final int GROWTH = 8;
 
+    /** A record after the JSON would be lost unseen. */
+    private static final ObjectReader HEAD =
+            Json.MAPPER.readerFor(Offsets.Head.class).with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
     private OffsetHeads() {}
 
     /** Leaves the stream at the records. Fails with BAD_REQUEST, or with what the stream or the claim throws. */
@@ -27,7 +33,7 @@ final class OffsetHeads {
                     claimBytes.accept((long) GROWTH * STEP_BYTES);
                 }
             }
-            Offsets.Head head = Json.MAPPER.readValue(line.toByteArray(), Offsets.Head.class);
+            Offsets.Head head = HEAD.readValue(line.toByteArray());
             if (head != null && line.size() < MAX_BYTES && isValid(head, movesOffsets)) {
                 return head;
             }
@@ -35,12 +41,14 @@ final class OffsetHeads {
             // Reported below.
         }
         if (!movesOffsets) {
-            throw Parameters.bad("with runs=true, the first line is JSON with up to " + Offsets.MAX_RUNS
+            throw Parameters.bad("with runs=true, the first line is only JSON with up to " + Offsets.MAX_RUNS
                     + " runs, each with records and a called_at; an advance needs offsets=true");
         }
-        throw Parameters.bad("with offsets=true, the first line is JSON with an advance: a topic, a group, and up to "
-                + Offsets.MAX_MOVES + " moves, each of another partition and to a new offset; all texts have 1 to "
-                + Offsets.MAX_LENGTH + " characters, and any runs have records and a called_at");
+        throw Parameters.bad(
+                "with offsets=true, the first line is only JSON with an advance: a topic, a group, and up to "
+                        + Offsets.MAX_MOVES
+                        + " moves, each of another partition and to a new offset; all texts have 1 to "
+                        + Offsets.MAX_LENGTH + " Unicode characters, and any runs have records and a called_at");
     }
 
     private static boolean isValid(Offsets.Head head, boolean movesOffsets) {

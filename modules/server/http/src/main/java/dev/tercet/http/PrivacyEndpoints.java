@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Erasure and retention. It is for operators, but a producer may ask when the last erasure was. */
+/**
+ * Erasure and retention. It is for operators, but a producer may ask when the last erasure was, and one that sends old
+ * records may read the list.
+ */
 record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings, AuditLog audit) {
     private static final String SUBSCRIBER = "/v1/subscribers/{number}";
     private static final String ERASURES = "/v1/erasures";
@@ -30,7 +33,7 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings
                                 exchange ->
                                         erase(exchange, exchange.parameters().subscribers("numbers")))
                         .taking("numbers"),
-                Route.get(ERASURES, this::list).taking("since", "cursor"),
+                Route.get(ERASURES, this::list, Role.BACKFILL).taking("since", "cursor"),
                 Route.get(ERASURES + "/among", this::among, Role.INGEST, Role.BACKFILL)
                         .taking("numbers", "cursor"),
                 Route.post(ERASURES + "/alerts", this::eraseFromAlerts).taking("numbers", "through"),
@@ -84,6 +87,9 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings
     private void list(Exchange exchange) throws IOException {
         Parameters given = exchange.parameters();
         long since = given.has("since") ? given.integer("since", 0, Long.MAX_VALUE) : 0;
+        if (exchange.token().role() != Role.OPERATOR) {
+            audit.recordWithinQuota(exchange.token(), exchange.client(), "list-erasures", Map.of("since", since));
+        }
         exchange.reply(privacy.erasures(since, given.text("cursor")));
     }
 

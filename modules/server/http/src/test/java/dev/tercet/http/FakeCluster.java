@@ -115,15 +115,26 @@ final class FakeCluster implements Ingest, Answers, Operations {
 
     @Override
     public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
-        spentBeforeLookUpMillis = spentMillis;
         return saved.stream().anyMatch(batch -> producer.equals(batch.producer()) && batch.sequence() == sequence)
                 ? new Saved(START)
                 : new Unsaved(START - 250);
     }
 
     @Override
-    public Offsets offsetsIn(String topic) {
-        return new Offsets("oslo", 2, List.of(new Offsets.Entry("oslo", "g", 0, "1", START)), List.of("lima"));
+    public boolean isResend(Batch batch, long spentMillis) {
+        spentBeforeLookUpMillis = spentMillis;
+        return batch.producer() != null
+                ? lookUp("oslo", batch.producer(), batch.sequence(), spentMillis) instanceof Saved
+                : batch.advance() != null
+                        && saved.stream().anyMatch(one -> batch.advance().equals(one.advance()));
+    }
+
+    @Override
+    public Offsets offsetsIn(String topic, String asker) {
+        List<Offsets.Entry> entries = List.of(
+                new Offsets.Entry("oslo", "g", 0, "1", START, asker),
+                new Offsets.Entry("oslo", "g", 0, "2", START, "lars"));
+        return Offsets.seenBy(asker, "oslo", 2, entries, List.of("lima"));
     }
 
     @Override

@@ -55,7 +55,23 @@ class IngestTest extends Served {
             assertThat(call("GET /v1/erasures/among?numbers=7", token(role)).status())
                     .isEqualTo(403);
         }
+        assertThat(call("GET /v1/erasures", token(Role.INGEST)).status()).isEqualTo(403);
+        assertThat(call("GET /v1/erasures", token(Role.BACKFILL)).text()).contains("fingerprints");
         assertThat(get("/v1/erasures/among?numbers=7,8").text()).contains("\"erased\":{\"7\":700}");
+    }
+
+    @Test
+    void offsetsBelongToTheTokensNameWhateverTheBatchSays() throws IOException {
+        String head =
+                "{'advance': {'topic': 't', 'group': 'g', 'owner': 'ola', 'moves': [{'partition': 0, 'to': 'a'}]}}\n";
+        try (Wiretap wire = connect()) {
+            byte[] body = head.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+            assertThat(wire.post("/v1/edges?offsets=true", token(Role.INGEST), "text/csv", body)
+                            .status())
+                    .isEqualTo(200);
+        }
+        assertThat(cluster.saved).map(batch -> batch.advance().owner()).containsExactly("kari");
+        assertThat(call("GET /v1/offsets/t", token(Role.INGEST)).field("asker")).isEqualTo("kari");
     }
 
     @Test
@@ -141,6 +157,7 @@ class IngestTest extends Served {
                     offsets=true | {'partition': 0, 'to': 'a'}, {'partition': 0, 'to': 'b'} | `` | 400
                     offsets=true | {'partition': -1, 'to': 'a'} | `` | 400
                     offsets=true | {'partition': 0} | `` | 400
+                    offsets=true | {'partition': 0, 'to': 'a\\ud83d'} | `` | 400
                     offsets=true | `` | `` | 400
                     offsets=true | { | `` | 400
                     offsets=true&producer=p&sequence=1 | {'partition': 0, 'to': 'a'} | `` | 400
@@ -169,6 +186,7 @@ class IngestTest extends Served {
                     {'runs': [{'records': 3, 'called_at': 700000}]} | 400
                     {'advance': {'topic': 't', 'group': 'g', 'moves': [{'partition': 0, 'to': 'a'}]}} | 400
                     1,2 | 400
+                    {'runs': [{'records': 1, 'called_at': 700000}]}5,6 | 400
                     """)
     void aNamedBatchMayHaveRunsToo(String line, int status) throws IOException {
         try (Wiretap wire = connect()) {

@@ -50,9 +50,18 @@ record BridgedIngest(Bridge bridge) implements Ingest {
     }
 
     @Override
-    public Offsets offsetsIn(String topic) {
+    public Offsets offsetsIn(String topic, String asker) {
         return bridge.callWithin(
-                TUNING.lastReplyMillis, backend -> backend.ingest().offsetsIn(topic));
+                TUNING.lastReplyMillis, backend -> backend.ingest().offsetsIn(topic, asker));
+    }
+
+    @Override
+    public boolean isResend(Batch batch, long spentMillis) {
+        long startNanos = System.nanoTime();
+        return bridge.callWithin(
+                TUNING.lastReplyMillis - spentMillis,
+                backend ->
+                        backend.ingest().isResend(batch, spentMillis + (System.nanoTime() - startNanos) / 1_000_000));
     }
 
     @Override

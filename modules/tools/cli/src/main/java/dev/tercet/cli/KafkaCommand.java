@@ -51,6 +51,13 @@ final class KafkaCommand implements Callable<Void> {
     @Option(names = "--allow-mostly-bad", description = "Go on even when most of a topic's messages are dead letters.")
     private boolean allowsMostlyBad;
 
+    // A list that has dropped its oldest erasures cannot keep a replay from undoing those, so the source stops
+    // (journal/kafka-offsets.md). Turn this on if you will erase again afterwards, from an exported list.
+    @Option(
+            names = "--allow-unlisted-erasures",
+            description = "Read messages again even if the list of erasures is not complete.")
+    private boolean allowsUnlistedErasures;
+
     @Mixin
     private MessageOptions messages;
 
@@ -72,6 +79,7 @@ final class KafkaCommand implements Callable<Void> {
                         topics,
                         messages.format(() -> NumberOptions.countriesOf(target.client(STATUS_TIMEOUT))),
                         allowsMostlyBad,
+                        allowsUnlistedErasures,
                         dead,
                         settings()));
         CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -107,6 +115,10 @@ final class KafkaCommand implements Callable<Void> {
                         "tercet.kafka.dead.letters", source, it -> it.progress().deadLetters())
                 .description("Messages that could not be used")
                 .register(meters);
+        FunctionCounter.builder(
+                        "tercet.kafka.skipped", source, it -> it.progress().skipped())
+                .description("Tombstones and deletes, which hold no call")
+                .register(meters);
         Gauge.builder("tercet.kafka.paused", () -> source.progress().paused() ? 1 : 0)
                 .description("1 while the cluster takes no batch")
                 .register(meters);
@@ -117,6 +129,9 @@ final class KafkaCommand implements Callable<Void> {
                 progress,
                 () -> Words.number(progress.records()) + " records acknowledged, "
                         + Words.number(progress.deadLetters()) + " dead letters"
+                        + (progress.skipped() > 0
+                                ? ", " + Words.number(progress.skipped()) + " tombstones and deletes skipped"
+                                : "")
                         + (progress.paused() ? ", paused" : "")
                         + (progress.reasons().isEmpty()
                                 ? ""

@@ -36,11 +36,15 @@ final class MappedFields implements MessageFormat {
     /** Debezium's words for a delete, a truncation and a note in the database's log. */
     private static final Set<String> WITHOUT_A_ROW = Set.of("d", "t", "m");
 
+    /** Where Debezium's envelope has the row. Plain records have fields such as {@code op} and {@code source} too. */
+    private static final Pattern IN_THE_ROW = Pattern.compile("(payload\\.)?(after|before)\\..*");
+
     /** The bytes of a telephone number. */
     private static final Pattern BASE_64 = Pattern.compile("[A-Za-z0-9+/]{6,11}={1,2}|A[A-Za-z0-9+/]{7}");
 
     private final Decoder decoder;
     private final List<String> fields;
+    private final boolean readsChangedRows;
     private final SubscriberReader numbers;
     private final @Nullable MessageTimes time;
 
@@ -48,6 +52,7 @@ final class MappedFields implements MessageFormat {
         this.time = time;
         this.decoder = decoder;
         this.fields = fields;
+        this.readsChangedRows = fields.stream().allMatch(IN_THE_ROW.asMatchPredicate());
         this.numbers = numbers;
     }
 
@@ -65,7 +70,7 @@ final class MappedFields implements MessageFormat {
             Object object = decoder.decode(message);
             Object event =
                     Objects.requireNonNullElse(member(object, "payload"), Objects.requireNonNullElse(object, ""));
-            boolean isEnvelope = has(event, "op") && (has(event, "after") || has(event, "source"));
+            boolean isEnvelope = readsChangedRows && has(event, "op");
             boolean hasNoRow = isEnvelope && WITHOUT_A_ROW.contains(String.valueOf(member(event, "op")));
             // Debezium's unwrapped deletes keep the row, which is no call either.
             if (hasNoRow || String.valueOf(member(event, "__deleted")).equals("true")) {

@@ -128,6 +128,16 @@ class MessagesTest {
     }
 
     @Test
+    void aPlainRecordWithDebeziumsWordsIsACall() throws IOException {
+        String call = "{'source': '+4792510001', 'target': '+4792510002', 'op': 'm', 'after': 3}";
+        assertThat(read(format("--format=json", "--fields=source,target"), call))
+                .isEqualTo("4792510001,4792510002");
+        String nested = "{'source': {'msisdn': '+4792510001'}, 'target': '+4792510002', 'op': 'd'}";
+        assertThat(read(format("--format=json", "--fields=source.msisdn,target"), nested))
+                .isEqualTo("4792510001,4792510002");
+    }
+
+    @Test
     void connectsDecimalsAreReadByTheirSchemaAndNamedWithoutIt() throws IOException {
         MessageFormat format = format("--format=json", "--fields=payload.a,payload.b", "--international");
         String payload = "'payload': {'a': 'AR2oDUE=', 'b': {'scale': 0, 'value': 'AR2oDUI='}}}";

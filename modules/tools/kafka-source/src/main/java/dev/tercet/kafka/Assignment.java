@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -33,16 +34,21 @@ final class Assignment {
     private static final Duration ASK_EVERY = Duration.ofSeconds(10);
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
-    /**
-     * A question to the cluster, which takes too long for the thread that polls.
-     *
-     * @param known each partition's offset at the site when it was asked. The answer says nothing about later ones
-     */
-    private record Question(Map<Partition, Optional<String>> known, FutureTask<Map<String, Offsets>> answer) {}
+    /** What was known of a partition when a question was asked. The answer says nothing about later offsets. */
+    private record Before(@Nullable String stored, int leaderEpoch) {}
+
+    /** A question to the cluster and the brokers, which takes too long for the thread that polls. */
+    private record Question(Map<Partition, Before> before, FutureTask<Answer> answer) {}
+
+    /** @param openings null unless some partition needed a place */
+    private record Answer(
+            Map<String, Offsets> byTopic, @Nullable Openings openings, Map<TopicPartition, Logs.Extent> extents) {}
 
     private final Consumer<?, ?> consumer;
     private final GroupOffsets commits;
     private final TopicIds topics;
+    private final Logs logs;
+    private final MessageReader reader;
     private final String group;
     private final Destination destination;
     private final LongSupplier nanos;
@@ -54,18 +60,23 @@ final class Assignment {
     private long nextQuestionNanos;
     private @Nullable String trouble;
     private String site = "";
+    private String token = "";
     private int lanes = 1;
 
     Assignment(
             Consumer<?, ?> consumer,
             GroupOffsets commits,
             TopicIds topics,
+            Logs logs,
+            MessageReader reader,
             String group,
             Destination destination,
             LongSupplier nanos) {
         this.consumer = consumer;
         this.commits = commits;
         this.topics = topics;
+        this.logs = logs;
+        this.reader = reader;
         this.group = group;
         this.destination = destination;
         this.nanos = nanos;
@@ -86,6 +97,11 @@ final class Assignment {
 
     String site() {
         return site;
+    }
+
+    /** The name of the source's token. */
+    String token() {
+        return token;
     }
 
     int lanes() {
@@ -110,7 +126,7 @@ final class Assignment {
             if (asked != null && asked.answer.isDone()) {
                 question = null;
                 trouble = null;
-                answerTo(asked).forEach((topic, offsets) -> follow(topic, offsets, asked.known));
+                answerTo(asked).ifPresent(answer -> follow(answer, asked.before));
                 askAfter(unplaced().isEmpty() ? ASK_EVERY : RETRY_AFTER);
             } else if (asked == null && nanos.getAsLong() - nextQuestionNanos >= 0) {
                 ask();
@@ -134,56 +150,98 @@ final class Assignment {
         }
         commits.refresh(names);
         Map<String, String> ids = names.stream().collect(Collectors.toMap(name -> name, topics::of));
-        FutureTask<Map<String, Offsets>> answer = new FutureTask<>(() -> {
+        Set<TopicPartition> all = commits.partitions();
+        boolean isPlacing = !unplaced().isEmpty();
+        FutureTask<Answer> answer = new FutureTask<>(() -> {
             Map<String, Offsets> byTopic = new HashMap<>();
             ids.forEach((name, id) -> byTopic.put(name, destination.offsetsIn(id)));
-            return byTopic;
+            Openings openings = isPlacing ? new Openings(destination.offsetsIn(Openings.TOPIC)) : null;
+            // These come last, so that they are no older than any offset.
+            return new Answer(byTopic, openings, logs.extents(all));
         });
-        Map<Partition, Optional<String>> known = new HashMap<>();
-        placed.values().forEach(partition -> known.put(partition, Optional.ofNullable(partition.stored())));
-        question = new Question(known, answer);
+        Map<Partition, Before> before = new HashMap<>();
+        placed.values().forEach(one -> before.put(one, new Before(one.stored(), one.fetcher.leaderEpoch())));
+        question = new Question(before, answer);
         Thread.startVirtualThread(answer);
     }
 
-    private Map<String, Offsets> answerTo(Question asked) {
+    private Optional<Answer> answerTo(Question asked) {
+        if (asked.answer.state() == Future.State.FAILED
+                && asked.answer.exceptionNow() instanceof KafkaException refusal) {
+            throw refusal;
+        }
         try {
-            return Delivery.resultOf(asked.answer).orElseThrow();
+            return Delivery.resultOf(asked.answer);
         } catch (TercetException e) {
             if (e.code().httpStatus() != 429 && e.code().httpStatus() < 500) {
                 throw e;
             }
             trouble = unplaced().isEmpty() ? null : e.getMessage();
-            return Map.of();
+            return Optional.empty();
         }
     }
 
-    private void follow(String topic, Offsets offsets, Map<Partition, Optional<String>> known) {
-        site = offsets.site();
-        lanes = offsets.lanes();
-        Starts starts = new Starts(topics.of(topic), group, offsets, commits.partitionsOf(topic));
-        placed.values().removeIf(partition -> {
-            boolean hasMoved = partition.name.topic().equals(topic)
-                    && !partition.isSending()
-                    && Optional.ofNullable(partition.stored()).equals(known.get(partition))
-                    && !Objects.equals(partition.stored(), starts.stored(partition.name));
-            if (hasMoved) {
-                warnOfMove(partition.name);
+    private void follow(Answer answer, Map<Partition, Before> before) {
+        reader.weigh(answer.extents);
+        answer.byTopic.forEach((topic, offsets) -> {
+            site = offsets.site();
+            token = Objects.requireNonNull(offsets.asker());
+            lanes = offsets.lanes();
+            Starts starts = new Starts(topics.of(topic), group, offsets, commits.partitionsOf(topic));
+            before.forEach((partition, known) -> {
+                if (partition.name.topic().equals(topic)) {
+                    compare(partition, known, starts, answer.extents.get(partition.name));
+                }
+            });
+            Openings openings = answer.openings;
+            if (openings != null) {
+                unplaced().stream()
+                        .filter(name -> name.topic().equals(topic))
+                        .forEach(name -> placeIfKnown(name, starts, answer.extents.get(name), openings));
             }
-            return hasMoved;
         });
-        Set<TopicPartition> waiting =
-                unplaced().stream().filter(name -> name.topic().equals(topic)).collect(Collectors.toSet());
-        Starts.Log log = commits.logOf(waiting);
-        for (TopicPartition name : waiting) {
-            Commit commit = commits.of(name);
-            if (starts.canTell(commit)) {
-                Place place = starts.of(name, commit, log);
-                consumer.seek(name, new OffsetAndMetadata(place.next(), place.epoch(), ""));
-                placed.put(name, new Partition(name, place, starts.stored(name), nanos.getAsLong()));
-            } else {
-                trouble = "cannot ask " + String.join(" and ", offsets.unheard()) + " how far " + topic + " was read";
-            }
+    }
+
+    private void compare(Partition partition, Before known, Starts starts, Logs.@Nullable Extent log) {
+        int number = partition.name.partition();
+        Optional<Offsets.Entry> stored = starts.stored(number);
+        if (!partition.isSending()
+                && Objects.equals(partition.stored(), known.stored)
+                && !Objects.equals(
+                        known.stored, stored.map(Offsets.Entry::offset).orElse(null))) {
+            warnOfMove(partition.name);
+            placed.remove(partition.name);
+        } else if (log != null) {
+            partition.fetcher.requireLeader(log, known.leaderEpoch);
+            stored.ifPresent(own -> partition.compareWithOthers(starts.reached(number, log), own.stamp()));
         }
+    }
+
+    private void placeIfKnown(TopicPartition name, Starts starts, Logs.@Nullable Extent log, Openings openings) {
+        if (!starts.canTell(commits.of(name))) {
+            trouble = "cannot ask " + String.join(" and ", starts.unheard()) + " how far " + name.topic() + " was read";
+            return;
+        } else if (log == null) {
+            trouble = "the brokers do not say where " + name + " ends";
+            return;
+        }
+        String topicId = topics.of(name.topic());
+        Starts.Start start = starts.of(
+                name.partition(),
+                commits.of(name),
+                log,
+                () -> commits.requireNothingDropped(name, log.start()),
+                openings.lastOfAMirror(topicId, name.topic()));
+        long now = nanos.getAsLong();
+        Partition partition = new Partition(
+                name,
+                start.place(),
+                starts.stored(name.partition()),
+                start.opens() ? openings.next(topicId, name.topic()) : null,
+                onRewind -> new Fetcher(consumer, logs, name, start.place(), onRewind, now),
+                now);
+        partition.fetcher.requireLeader(log, partition.fetcher.leaderEpoch());
+        placed.put(name, partition);
     }
 
     static void warnOfMove(Object partitions) {
@@ -202,24 +260,21 @@ final class Assignment {
     void passOver(OffsetOutOfRangeException gap) {
         Map<TopicPartition, OffsetAndMetadata> cuts =
                 gap instanceof LogTruncationException truncation ? truncation.divergentOffsets() : Map.of();
-        Map<TopicPartition, Long> starts = commits.startsOf(gap.partitions());
+        Map<TopicPartition, Logs.Extent> extents = logs.extents(gap.partitions());
         Map<TopicPartition, Long> missing = new HashMap<>();
-        gap.offsetOutOfRangePartitions().forEach((name, position) -> {
+        // The consumer tells again of those for which the brokers do not answer.
+        extents.forEach((name, log) -> {
             Partition partition = placed.get(name);
             OffsetAndMetadata cut = cuts.get(name);
-            long start = Objects.requireNonNull(starts.get(name));
+            long position =
+                    Objects.requireNonNull(gap.offsetOutOfRangePartitions().get(name));
             if (partition == null) {
-                consumer.seek(name, start);
+                consumer.seek(name, log.start());
             } else if (cut != null) {
-                LOG.warn(
-                        "The brokers have lost the messages of {} from offset {} on. Going on with those in their place",
-                        name,
-                        cut.offset());
-                partition.add(new Message.Rewind(cut.offset()));
-                consumer.seek(name, cut.offset());
-            } else if (position < start && start <= partition.place().read()) {
-                consumer.seek(name, start);
-            } else {
+                partition.fetcher.goBackTo(cut.offset());
+            } else if (position >= log.start()
+                    || !partition.fetcher.passDropped(
+                            log.start(), partition.place().read())) {
                 missing.put(name, position);
             }
         });

@@ -1,38 +1,48 @@
 package dev.tercet.kafka;
 
 import dev.tercet.api.Offsets;
-import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /** @param client one that never stops retrying */
-record ClusterDestination(TercetClient client) implements Destination {
+record ClusterDestination(TercetClient client, ErasedNumbers erased) implements Destination {
     private static final long POLL_MILLIS = 200;
-    private static final int REQUESTS_AT_ONCE = 4;
+
+    /** @param allowsUnlisted see {@link ErasedNumbers} */
+    static ClusterDestination of(TercetClient client, boolean allowsUnlisted) {
+        return new ClusterDestination(
+                client,
+                new ErasedNumbers(
+                        cursor -> client.erasures(0, cursor),
+                        cursor -> client.erasuresAmong(List.of(), cursor),
+                        allowsUnlisted));
+    }
 
     @Override
     public Offsets offsetsIn(String topicId) {
         try {
-            return client.withPatience(Duration.ZERO).homeOffsetsIn(topicId);
+            Offsets offsets = client.withPatience(Duration.ZERO).homeOffsetsIn(topicId);
+            if (offsets.asker() != null) {
+                return offsets;
+            }
         } catch (TercetException e) {
-            throw e.code() != ErrorCode.NOT_FOUND
-                    ? e
-                    : new TercetException(
-                            ErrorCode.BAD_REQUEST,
-                            "these nodes keep no offsets; run the Kafka source of their own release until they have"
-                                    + " been upgraded, and format " + Offsets.FORMAT + " is finalized");
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
         }
+        // The release before could not read this source's offsets, so the upgrade could not be taken back.
+        throw new TercetException(
+                ErrorCode.BAD_REQUEST,
+                "these nodes keep no owners of offsets; run the Kafka source of their own release until they have been"
+                        + " upgraded, and format " + Offsets.OWNERS_FORMAT + " is finalized");
     }
 
     @Override
@@ -55,38 +65,9 @@ record ClusterDestination(TercetClient client) implements Destination {
         }
     }
 
-    /** Any producer may learn that a page of the list is empty, but only an operator whom it names. */
     @Override
-    public Set<Long> erasedAmong(List<Long> numbers) {
-        Set<Long> erased = new HashSet<>();
-        String next = null;
-        do {
-            String cursor = next;
-            Privacy.Matches page = client.erasuresAmong(List.of(), cursor);
-            if (page.last() > 0) {
-                numbers.stream()
-                        .gather(Gatherers.windowFixed(Privacy.MAX_NUMBERS))
-                        .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, some -> askAbout(some, cursor)))
-                        .forEach(matches -> erased.addAll(matches.erased().keySet()));
-            }
-            next = page.next();
-        } while (next != null);
-        return erased;
-    }
-
-    private Privacy.Matches askAbout(List<Long> numbers, @Nullable String cursor) {
-        try {
-            return client.erasuresAmong(numbers, cursor);
-        } catch (TercetException e) {
-            throw e.code() != ErrorCode.FORBIDDEN
-                    ? e
-                    : new TercetException(
-                            ErrorCode.FORBIDDEN,
-                            "numbers have been erased, and some messages may have been read before that, as when a"
-                                    + " group is new or its offsets were reset. Run the source with an operator's token"
-                                    + " until it has caught up, so that it can set those numbers' calls aside in the"
-                                    + " dead letters. Nothing is lost meanwhile");
-        }
+    public Map<Long, Long> erasedAmong(long[] numbers, long since) {
+        return erased.among(numbers, since);
     }
 
     @Override

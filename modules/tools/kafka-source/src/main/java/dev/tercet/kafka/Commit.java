@@ -3,11 +3,13 @@ package dev.tercet.kafka;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** A group's offset at the brokers, and what its metadata says about who put it there. */
 sealed interface Commit {
     String MARK = "tercet cluster ";
-    Pattern ADVICE = Pattern.compile(MARK + "(?<cluster>[^;]+); site (?<site>[^;]+); topic (?<topic>[^;]+)");
+    Pattern ADVICE = Pattern.compile(
+            MARK + "(?<cluster>[^;]+); site (?<site>[^;]+); topic (?<topic>[^;]+)" + "(?:; token (?<token>.+))?");
     Pattern OF_FORMAT_10 = Pattern.compile("(?:sending (?<slices>[^;]+); )?(?:to [^;]+; )?"
             + "(?:repeats before (?<repeats>\\d+) since \\d+; )?(?:check below \\d+; )?" + MARK + "(?<cluster>[^;]+)");
 
@@ -21,11 +23,20 @@ sealed interface Commit {
         String cluster();
     }
 
-    /** A copy of how far a site had got. It shows the group's lag, and decides nothing that the cluster knows. */
-    record Advice(OffsetAndMetadata offset, String cluster, String site, String topicId) implements Marked {
-        static Advice of(long offset, String cluster, String site, String topicId) {
-            String metadata = MARK + cluster + "; site " + site + "; topic " + topicId;
-            return new Advice(new OffsetAndMetadata(offset, metadata), cluster, site, topicId);
+    /**
+     * A copy of how far a site had got. It shows the group's lag, and decides nothing that the cluster knows.
+     *
+     * @param token the name that owns the offset there, which sources of format 11 did not say
+     */
+    record Advice(
+            OffsetAndMetadata offset,
+            String cluster,
+            String site,
+            String topicId,
+            @Nullable String token) implements Marked {
+        static OffsetAndMetadata of(long offset, String cluster, String site, String topicId, String token) {
+            return new OffsetAndMetadata(
+                    offset, MARK + cluster + "; site " + site + "; topic " + topicId + "; token " + token);
         }
     }
 
@@ -40,7 +51,12 @@ sealed interface Commit {
         Matcher advice = ADVICE.matcher(offset.metadata());
         Matcher old = OF_FORMAT_10.matcher(offset.metadata());
         if (advice.matches()) {
-            return new Advice(offset, advice.group("cluster"), advice.group("site"), advice.group("topic"));
+            return new Advice(
+                    offset,
+                    advice.group("cluster"),
+                    advice.group("site"),
+                    advice.group("topic"),
+                    advice.group("token"));
         } else if (!old.matches()) {
             return new ByHand(offset);
         }

@@ -8,19 +8,23 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +39,11 @@ final class Delivery {
             "a number in it has been erased, and the message may have been saved before that";
 
     /**
+     * @param skipped the messages that rightly held no call
      * @param reasons how many dead letters had each
-     * @param reached by each partition. It is empty if an offset was elsewhere, and so nothing is known of the rest
+     * @param reached the offset of each partition. It is empty if an offset was elsewhere, and so nothing is known of the rest
      */
-    record Outcome(long records, Map<String, Long> reasons, Map<Partition, Place> reached) {}
+    record Outcome(long records, long skipped, Map<String, Long> reasons, Map<Partition, String> reached) {}
 
     /**
      * A range of a good message's records, or none, and the way that they take their partition.
@@ -46,31 +51,40 @@ final class Delivery {
      * @param before decides whether they are repeats
      */
     private record Step(Partition partition, Place before, Place after, Message.@Nullable Good good, int from, int to) {
-        boolean isRepeat() {
-            return good != null && before.isRepeat(good.original().offset());
+        OptionalLong repeatedSince() {
+            return good == null
+                    ? OptionalLong.empty()
+                    : before.repeatedSince(good.original().offset());
         }
 
-        Stream<Long> numbers() {
+        LongStream numbers() {
             return good == null
-                    ? Stream.empty()
-                    : IntStream.range(from, to)
-                            .boxed()
-                            .flatMap(i -> Stream.of(
-                                    good.records().first(i), good.records().second(i)));
+                    ? LongStream.empty()
+                    : IntStream.range(2 * from, 2 * to)
+                            .mapToLong(end -> end % 2 == 0
+                                    ? good.records().first(end / 2)
+                                    : good.records().second(end / 2));
         }
+    }
+
+    /** A number of a batch that is being retried has been erased. */
+    private static final class Outdated extends RuntimeException {
+        private static final long serialVersionUID = 1;
     }
 
     private final String topicId;
     private final String group;
     private final List<Partition.Cut> cuts;
     private final Destination destination;
+    private final DeadLetters letters;
     private final FutureTask<Outcome> task;
     private volatile @Nullable String retryReason;
 
     // Only its own thread uses these.
     private final Map<Partition, String> stored = new HashMap<>();
-    private final Map<Partition, Place> reached = new HashMap<>();
-    private final Set<Long> erased = new HashSet<>();
+    private final Map<String, Long> reasons = new HashMap<>();
+    private final Map<Long, Long> erased = new HashMap<>();
+    private final Set<Message.Good> setAside = Collections.newSetFromMap(new IdentityHashMap<>());
     private long savedRecords;
 
     /** @param cuts of partitions that share a lane */
@@ -79,7 +93,8 @@ final class Delivery {
         this.group = group;
         this.cuts = List.copyOf(cuts);
         this.destination = destination;
-        task = new FutureTask<>(() -> deliver(letters));
+        this.letters = letters;
+        task = new FutureTask<>(this::deliver);
     }
 
     void start() {
@@ -116,10 +131,10 @@ final class Delivery {
         };
     }
 
-    private Outcome deliver(DeadLetters letters) throws InterruptedException {
+    private Outcome deliver() throws InterruptedException {
         List<DeadLetters.Sent> sent = new ArrayList<>();
-        Map<String, Long> reasons = new HashMap<>();
         List<Step> steps = new ArrayList<>();
+        long skipped = 0;
         for (Partition.Cut cut : cuts) {
             Optional.ofNullable(cut.stored()).ifPresent(offset -> stored.put(cut.partition(), offset));
             Place place = cut.from();
@@ -128,34 +143,42 @@ final class Delivery {
                 if (message instanceof Message.Bad(var original, var problem) && original.offset() >= place.read()) {
                     sent.add(letters.send(original, problem.getMessage()));
                     reasons.merge(problem.reason(), 1L, Long::sum);
+                } else if (message instanceof Message.Skip skip && skip.to().offset() > place.read()) {
+                    skipped += skip.messages();
                 }
                 steps.add(stepOf(cut.partition(), place, message));
                 place = steps.getLast().after;
             }
         }
-        List<Step> repeats = steps.stream().filter(Step::isRepeat).toList();
-        if (!repeats.isEmpty()) {
-            erased.addAll(destination.erasedAmong(
-                    repeats.stream().flatMap(Step::numbers).distinct().toList()));
-        }
-        for (Step step : repeats) {
-            if (step.good != null && step.numbers().anyMatch(erased::contains)) {
-                sent.add(letters.send(step.good.original(), ERASED));
-                reasons.merge(ERASED, 1L, Long::sum);
-            }
-        }
         for (DeadLetters.Sent letter : sent) {
             letter.await();
         }
+        cuts.stream()
+                .map(Partition.Cut::opening)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(this::open);
         try {
             save(steps);
+            return new Outcome(savedRecords, skipped, reasons, stored);
         } catch (TercetException e) {
-            if (e.code() != ErrorCode.CONFLICT) {
-                throw e;
-            }
-            reached.clear();
+            requireConflict(e);
+            return new Outcome(savedRecords, 0, reasons, Map.of());
         }
-        return new Outcome(savedRecords, reasons, reached);
+    }
+
+    private void open(Offsets.Advance opening) {
+        try {
+            destination.save(new Offsets.Head(opening, List.of()), new Edges(0), why -> retryReason = why);
+        } catch (TercetException e) {
+            requireConflict(e);
+        }
+    }
+
+    private static void requireConflict(TercetException e) {
+        if (e.code() != ErrorCode.CONFLICT) {
+            throw e;
+        }
     }
 
     private static Step stepOf(Partition partition, Place before, Message message) {
@@ -173,12 +196,12 @@ final class Delivery {
         return new Step(partition, before, after, null, 0, 0);
     }
 
-    /** Returns the last stamp, or 0 if there was nothing to save. */
-    private long save(List<Step> steps) {
+    /** Returns the last stamp. */
+    private long save(List<Step> steps) throws InterruptedException {
         int records = steps.stream().mapToInt(step -> step.to - step.from).sum();
         if (records <= 2 * BATCH_RECORDS) {
             try {
-                return saveWhole(steps);
+                return saveChecked(steps);
             } catch (TercetException e) {
                 if (e.code() != ErrorCode.TOO_LARGE || records <= 1) {
                     throw e;
@@ -207,7 +230,60 @@ final class Delivery {
         return save(second);
     }
 
-    private long saveWhole(List<Step> steps) {
+    /** A batch may be refused for hours, so its repeats are checked again before each attempt. */
+    private long saveChecked(List<Step> steps) throws InterruptedException {
+        List<Step> repeats =
+                steps.stream().filter(step -> step.repeatedSince().isPresent()).toList();
+        var _ = findsNewErasures(repeats);
+        while (true) {
+            setErasedAside(repeats);
+            try {
+                return saveWhole(steps, why -> {
+                    retryReason = why;
+                    if (findsNewErasures(repeats)) {
+                        throw new Outdated();
+                    }
+                });
+            } catch (Outdated again) {
+                // If an earlier attempt was saved after all, the next is a conflict.
+            }
+        }
+    }
+
+    private boolean findsNewErasures(List<Step> repeats) {
+        OptionalLong since = repeats.stream()
+                .flatMapToLong(step -> step.repeatedSince().stream())
+                .min();
+        Map<Long, Long> found = since.isEmpty()
+                ? Map.of()
+                : destination.erasedAmong(
+                        repeats.stream().flatMapToLong(Step::numbers).toArray(), since.getAsLong());
+        boolean areNew = !erased.entrySet().containsAll(found.entrySet());
+        erased.putAll(found);
+        return areNew;
+    }
+
+    private void setErasedAside(List<Step> repeats) throws InterruptedException {
+        List<DeadLetters.Sent> sent = new ArrayList<>();
+        for (Step step : repeats) {
+            if (step.good != null
+                    && step.numbers().anyMatch(number -> isErased(number, step))
+                    && setAside.add(step.good)) {
+                sent.add(letters.send(step.good.original(), ERASED));
+                reasons.merge(ERASED, 1L, Long::sum);
+            }
+        }
+        for (DeadLetters.Sent letter : sent) {
+            letter.await();
+        }
+    }
+
+    private boolean isErased(long number, Step step) {
+        return !erased.isEmpty()
+                && erased.getOrDefault(number, -1L) >= step.repeatedSince().orElse(Long.MAX_VALUE);
+    }
+
+    private long saveWhole(List<Step> steps, Consumer<String> onRetry) {
         Dates kept = CallTimeLimits.keptAt(destination.now());
         SortedMap<Long, Edges> byTime = new TreeMap<>();
         Map<Partition, Place> ends = new LinkedHashMap<>();
@@ -227,26 +303,22 @@ final class Delivery {
                 runs.add(new Offsets.Run(same.size(), time));
             }
         });
-        List<Offsets.Move> moves = ends.entrySet().stream()
-                .map(end -> new Offsets.Move(
-                        end.getKey().name.partition(),
-                        stored.get(end.getKey()),
-                        end.getValue().text()))
-                .filter(move -> !move.to().equals(move.from()))
+        Map<Partition, String> reached = new LinkedHashMap<>();
+        ends.forEach((partition, place) -> reached.put(partition, place.textAfter(stored.get(partition))));
+        List<Offsets.Move> moves = reached.entrySet().stream()
+                .map(end -> new Offsets.Move(end.getKey().name.partition(), stored.get(end.getKey()), end.getValue()))
                 .toList();
-        Offsets.Head head = new Offsets.Head(new Offsets.Advance(topicId, group, moves), runs);
-        long stamp = moves.isEmpty() ? 0 : destination.save(head, records, why -> retryReason = why);
+        long stamp =
+                destination.save(new Offsets.Head(new Offsets.Advance(topicId, group, moves), runs), records, onRetry);
         retryReason = null;
         savedRecords += records.size();
-        reached.putAll(ends);
-        ends.forEach((partition, place) -> stored.put(partition, place.text()));
+        stored.putAll(reached);
         return stamp;
     }
 
     private void copy(Step step, Edges records, Edges into) {
-        boolean isChecked = step.isRepeat();
         for (int i = step.from; i < step.to; i++) {
-            if (!isChecked || !(erased.contains(records.first(i)) || erased.contains(records.second(i)))) {
+            if (!isErased(records.first(i), step) && !isErased(records.second(i), step)) {
                 into.add(records.first(i), records.second(i));
             }
         }

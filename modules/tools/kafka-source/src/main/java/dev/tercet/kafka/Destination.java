@@ -2,8 +2,7 @@ package dev.tercet.kafka;
 
 import dev.tercet.api.Offsets;
 import dev.tercet.model.Edges;
-import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Where the source's records and offsets go. Any thread may call it. */
@@ -22,8 +21,11 @@ interface Destination {
     /** Returns once T has passed the stamp, or is frozen. */
     void awaitCounted(long stamp);
 
-    /** Those of the numbers that have ever been erased. */
-    Set<Long> erasedAmong(List<Long> numbers);
+    /**
+     * When each of the numbers was last erased, if that was done at this stamp or later. It knows of every erasure that was
+     * acknowledged before the call. Fails with FORBIDDEN or HISTORY_GONE if it cannot tell.
+     */
+    Map<Long, Long> erasedAmong(long[] numbers, long since);
 
     /** The cluster's time. */
     long now();

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -63,6 +62,11 @@ final class GroupOffsets {
         });
     }
 
+    /** Of all the topics. */
+    Set<TopicPartition> partitions() {
+        return partitions;
+    }
+
     int partitionsOf(String topic) {
         return (int)
                 partitions.stream().filter(one -> one.topic().equals(topic)).count();
@@ -73,10 +77,11 @@ final class GroupOffsets {
         return commits.get(partition);
     }
 
-    boolean shows(TopicPartition partition, long offset, String site) {
+    boolean shows(TopicPartition partition, long offset, String site, String token) {
         return commits.get(partition) instanceof Commit.Advice advice
                 && advice.offset().offset() == offset
-                && advice.site().equals(site);
+                && advice.site().equals(site)
+                && token.equals(advice.token());
     }
 
     /** Commits go one at a time, so that an older one cannot overwrite a newer. */
@@ -84,12 +89,10 @@ final class GroupOffsets {
         return !isCommitting && nanos.getAsLong() - nextCommitNanos >= 0;
     }
 
-    void commit(Map<TopicPartition, Long> offsets, String site, TopicIds topics) {
+    void commit(Map<TopicPartition, Long> offsets, String site, String token, TopicIds topics) {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
-        offsets.forEach((partition, offset) -> marked.put(
-                partition,
-                Commit.Advice.of(offset, cluster, site, topics.of(partition.topic()))
-                        .offset()));
+        offsets.forEach((partition, offset) ->
+                marked.put(partition, Commit.Advice.of(offset, cluster, site, topics.of(partition.topic()), token)));
         isCommitting = true;
         consumer.commitAsync(marked, (_, failure) -> {
             isCommitting = false;
@@ -104,31 +107,8 @@ final class GroupOffsets {
         });
     }
 
-    /** Asks the brokers about all these partitions at once, and only if it is asked about one. */
-    Starts.Log logOf(Set<TopicPartition> partitions) {
-        return new Starts.Log() {
-            private Map<TopicPartition, Long> starts = Map.of();
-            private Map<TopicPartition, Long> ends = Map.of();
-
-            @Override
-            public long start(TopicPartition partition) {
-                starts = starts.isEmpty() ? startsOf(partitions) : starts;
-                return requireNothingDropped(partition, Objects.requireNonNull(starts.get(partition)));
-            }
-
-            @Override
-            public long end(TopicPartition partition) {
-                ends = ends.isEmpty() ? consumer.endOffsets(partitions, TIMEOUT) : ends;
-                return Objects.requireNonNull(ends.get(partition));
-            }
-        };
-    }
-
-    Map<TopicPartition, Long> startsOf(Set<TopicPartition> partitions) {
-        return consumer.beginningOffsets(partitions, TIMEOUT);
-    }
-
-    private long requireNothingDropped(TopicPartition partition, long start) {
+    /** Returns the start, at which a group without an offset begins. Fails with HISTORY_GONE unless that is allowed. */
+    long requireNothingDropped(TopicPartition partition, long start) {
         if (start > 0) {
             String problem =
                     "the group has no offset in " + partition + ", which has dropped its messages before " + start;

@@ -29,26 +29,29 @@ public final class KafkaSource {
 
     /**
      * @param allowsMostlyBad whether to go on when most of a topic's messages are dead letters
+     * @param allowsUnlistedErasures whether to read messages again although the list of erasures is not complete
      * @param kafka client settings, which must name {@code bootstrap.servers} and {@code group.id}
      */
     public record Options(
             List<String> topics,
             MessageFormat format,
             boolean allowsMostlyBad,
+            boolean allowsUnlistedErasures,
             String deadLetterTopic,
             Map<String, String> kafka) {}
 
     /**
      * What is acknowledged so far.
      *
+     * @param skipped the messages that rightly held no call: tombstones and a database's deletes
      * @param reasons how many of the dead letters had each
      */
-    public record Progress(long records, long deadLetters, Map<String, Long> reasons, boolean paused) {}
+    public record Progress(long records, long deadLetters, long skipped, Map<String, Long> reasons, boolean paused) {}
 
     private final TercetClient client;
     private final Options options;
     private final boolean mayBeginLate;
-    private volatile Progress progress = new Progress(0, 0, Map.of(), false);
+    private volatile Progress progress = new Progress(0, 0, 0, Map.of(), false);
     private volatile boolean stopping;
 
     public KafkaSource(TercetClient client, Options options) {
@@ -91,8 +94,9 @@ public final class KafkaSource {
                         groupName(),
                         new GroupOffsets(consumer, cluster, mayBeginLate, System::nanoTime),
                         TopicIds.askedOf(admin),
+                        new Logs.AskedOf(admin),
                         new MessageReader(options.format, options.allowsMostlyBad, System::nanoTime),
-                        new ClusterDestination(client),
+                        ClusterDestination.of(client, options.allowsUnlistedErasures),
                         deadLetters,
                         System::nanoTime)) {
             consumer.subscribe(options.topics, loop);
@@ -120,7 +124,7 @@ public final class KafkaSource {
         try {
             return client.withPatience(Duration.ZERO).identity().name();
         } catch (TercetException e) {
-            progress = new Progress(0, 0, Map.of(), true);
+            progress = new Progress(0, 0, 0, Map.of(), true);
             return client.identity().name();
         }
     }

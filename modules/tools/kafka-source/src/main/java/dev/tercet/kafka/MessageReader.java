@@ -19,13 +19,17 @@ import org.slf4j.LoggerFactory;
  * letters are for. If most are bad, the options or the format are more likely at fault than the messages.
  *
  * <p>A topic is in doubt while it has given only bad messages, or its bad ones lead its good ones. Nothing of it is sent
- * meanwhile. See journal/kafka-topics-as-they-come.md.
+ * meanwhile. Partitions are fetched in any order, and a key may put all bad messages into one. So the source stops only if
+ * the partitions in which they lead hold at least half of the topic, and otherwise the doubt passes. See journal/kafka-topics-as-they-come.md.
  */
 final class MessageReader {
     private static final Logger LOG = LoggerFactory.getLogger(MessageReader.class);
 
-    /** The good messages' lead is capped at this, so that a change of format is noticed. A doubt lasts no longer. */
+    /** The partitions' leads are capped at this together, so that a change of format is noticed. A doubt lasts no longer. */
     private static final int RECENT_MESSAGES = 1_000;
+
+    /** However many partitions share that cap, each may have this lead. */
+    private static final int LEAST_CAP = 50;
 
     /** A smaller lead of the bad messages may well be chance. */
     private static final int TELLING_LEAD = 5;
@@ -66,7 +70,7 @@ final class MessageReader {
     }
 
     private void judge(Message message, long readBefore) {
-        if (message instanceof Message.Good(var original, var _, var _)) {
+        if (message instanceof Message.Good(var original, var _, var _, var _)) {
             byTopic.computeIfAbsent(original.topic(), Tally::new).addGood(original.partition());
         } else if (message instanceof Message.Bad(var original, var problem) && original.offset() >= readBefore) {
             byTopic.computeIfAbsent(original.topic(), Tally::new).addBad(original.partition(), problem.reason());
@@ -75,7 +79,19 @@ final class MessageReader {
 
     boolean trusts(String topic) {
         Tally tally = byTopic.get(topic);
-        return tally == null || !tally.isInDoubt();
+        return tally == null || !tally.isInDoubt() || (tally.hasWaited() && !tally.isMostlyBad());
+    }
+
+    boolean awaitsFirstGood(String topic) {
+        Tally tally = byTopic.get(topic);
+        return tally != null && !tally.hasGood && tally.goodLead < 0;
+    }
+
+    /** Learns how many messages the partitions hold, also those that other sources read. */
+    void weigh(Map<TopicPartition, Logs.Extent> extents) {
+        extents.forEach((partition, log) -> byTopic.computeIfAbsent(partition.topic(), Tally::new)
+                .sizes
+                .put(partition.partition(), log.end() - log.start() + 1));
     }
 
     /** Its messages will be read again, here or elsewhere. */
@@ -100,7 +116,12 @@ final class MessageReader {
         /** The bad messages since the last good one of each partition. */
         private final Map<Integer, Integer> badRuns = new HashMap<>();
 
+        private final Map<Integer, Integer> leads = new HashMap<>();
+        private final Map<Integer, Long> sizes = new HashMap<>();
+
+        /** The sum of the leads. */
         private long goodLead;
+
         private boolean hasGood;
         private long readInDoubt;
         private long doubtedSinceNanos;
@@ -114,8 +135,8 @@ final class MessageReader {
                 badRuns.remove(partition);
             }
             hasGood = true;
-            goodLead = Math.min(goodLead + 1, RECENT_MESSAGES);
-            if (goodLead == RECENT_MESSAGES && !reasons.isEmpty()) {
+            count(partition, 1);
+            if (goodLead >= (long) cap() * leads.size() && !reasons.isEmpty()) {
                 reasons.clear();
             }
             countIfInDoubt();
@@ -129,7 +150,7 @@ final class MessageReader {
                 readInDoubt = 0;
                 doubtedSinceNanos = nanos.getAsLong();
             }
-            goodLead--;
+            count(partition, -1);
             reasons.merge(reason, 1L, Long::sum);
             if (badRuns.merge(partition, 1, Integer::sum) > 2 * RECENT_MESSAGES) {
                 throw mostlyBad();
@@ -137,10 +158,36 @@ final class MessageReader {
             countIfInDoubt();
         }
 
+        private int cap() {
+            return Math.max(LEAST_CAP, RECENT_MESSAGES / Math.max(1, leads.size()));
+        }
+
+        private void count(int partition, int step) {
+            int before = leads.computeIfAbsent(partition, _ -> 0);
+            int after = Math.clamp(before + step, -cap(), cap());
+            if (after != before) {
+                leads.put(partition, after);
+                goodLead += after - before;
+            }
+        }
+
         private void countIfInDoubt() {
-            if (isInDoubt() && ++readInDoubt >= RECENT_MESSAGES) {
+            if (isInDoubt() && ++readInDoubt % RECENT_MESSAGES == 0 && isMostlyBad()) {
                 throw mostlyBad();
             }
+        }
+
+        boolean isMostlyBad() {
+            long all = sizes.values().stream().mapToLong(size -> size).sum();
+            long bad = leads.entrySet().stream()
+                    .filter(lead -> lead.getValue() < 0)
+                    .mapToLong(lead -> sizes.getOrDefault(lead.getKey(), 0L))
+                    .sum();
+            return !hasGood || 2 * bad >= all;
+        }
+
+        boolean hasWaited() {
+            return nanos.getAsLong() - doubtedSinceNanos >= DOUBT_FOR.toNanos();
         }
 
         boolean isInDoubt() {
@@ -148,7 +195,7 @@ final class MessageReader {
         }
 
         void requirePatience() {
-            if (goodLead <= -TELLING_LEAD && nanos.getAsLong() - doubtedSinceNanos >= DOUBT_FOR.toNanos()) {
+            if (goodLead <= -TELLING_LEAD && hasWaited() && isMostlyBad()) {
                 throw mostlyBad();
             }
         }

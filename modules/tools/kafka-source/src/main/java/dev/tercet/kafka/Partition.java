@@ -1,9 +1,13 @@
 package dev.tercet.kafka;
 
+import dev.tercet.api.Offsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -18,25 +22,49 @@ final class Partition {
      *
      * @param stored the partition's offset at the site, or null if it has none
      * @param from the place before the first message
+     * @param opening must be saved before them, if there is one
      */
-    record Cut(Partition partition, @Nullable String stored, Place from, List<Message> messages) {}
+    record Cut(
+            Partition partition,
+            @Nullable String stored,
+            Place from,
+            List<Message> messages,
+            Offsets.@Nullable Advance opening) {}
 
     final TopicPartition name;
+    final Fetcher fetcher;
     private final long sinceNanos;
     private final Deque<Message> waiting = new ArrayDeque<>();
     private Place place;
     private @Nullable String stored;
+    private Offsets.@Nullable Advance opening;
+    private Repeats seenElsewhere = Repeats.NONE;
+    private Repeats behindOthers = Repeats.NONE;
+    private long seenStamp;
     private boolean isPlaceStored;
     private boolean isSending;
     private long waitingRecords;
     private long bytes;
 
-    Partition(TopicPartition name, Place place, @Nullable String stored, long nowNanos) {
+    /** @param fetchers is given what to do when the brokers have lost messages */
+    Partition(
+            TopicPartition name,
+            Place place,
+            Optional<Offsets.Entry> entry,
+            Offsets.@Nullable Advance opening,
+            Function<LongConsumer, Fetcher> fetchers,
+            long nowNanos) {
         this.name = name;
         this.place = place;
-        this.stored = stored;
+        this.stored = entry.map(Offsets.Entry::offset).orElse(null);
+        this.seenStamp = entry.map(Offsets.Entry::stamp).orElse(0L);
+        this.opening = opening;
         this.sinceNanos = nowNanos;
-        isPlaceStored = place.text().equals(stored);
+        isPlaceStored = opening == null
+                && entry.filter(one -> one.owner() != null)
+                        .flatMap(one -> Place.parse(one.offset()))
+                        .equals(Optional.of(place));
+        fetcher = fetchers.apply(offset -> waiting.add(new Message.Rewind(offset)));
     }
 
     Place place() {
@@ -75,12 +103,27 @@ final class Partition {
     }
 
     void add(Message message) {
-        if (message instanceof Message.Skip && waiting.peekLast() instanceof Message.Skip) {
+        if (message instanceof Message.Skip next && waiting.peekLast() instanceof Message.Skip last) {
             waiting.removeLast();
+            waiting.add(last.and(next));
+        } else {
+            waiting.add(message);
         }
-        waiting.add(message);
         waitingRecords += recordsOf(message);
         bytes += bytesOf(message);
+    }
+
+    /**
+     * Groups that both keep up overtake each other all the time. So only the messages that another had saved at the last
+     * look, and that are still unsaved here, become repeats.
+     *
+     * @param reached see {@link Starts#reached}
+     * @param ownStamp of this group's offset
+     */
+    void compareWithOthers(long reached, long ownStamp) {
+        behindOthers = behindOthers.from(place.read()).and(seenElsewhere.from(place.read()));
+        seenElsewhere = reached > place.reached() ? new Repeats(reached, seenStamp) : Repeats.NONE;
+        seenStamp = ownStamp;
     }
 
     /** Takes messages until they have so many records. A rewind comes only first, lest a cut end where it began. */
@@ -94,12 +137,13 @@ final class Partition {
             waitingRecords -= recordsOf(taken.getLast());
         }
         isSending = true;
-        return new Cut(this, stored, place, taken);
+        return new Cut(this, stored, place.repeating(behindOthers), taken, opening);
     }
 
-    void acknowledge(Cut cut, Place reached) {
-        place = reached;
-        stored = reached.text();
+    void acknowledge(Cut cut, String reached) {
+        place = Place.parse(reached).orElseThrow();
+        stored = reached;
+        opening = null;
         isPlaceStored = true;
         isSending = false;
         bytes -= cut.messages.stream().mapToLong(Partition::bytesOf).sum();

@@ -17,7 +17,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -57,6 +56,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private final Map<String, Long> reasons = new HashMap<>();
     private long nextTurnNanos;
     private long acknowledgedRecords;
+    private long skippedMessages;
     private boolean isFinishing;
     private boolean paused;
 
@@ -65,6 +65,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             String group,
             GroupOffsets commits,
             TopicIds topics,
+            Logs logs,
             MessageReader reader,
             Destination destination,
             DeadLetters deadLetters,
@@ -77,7 +78,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         this.destination = destination;
         this.deadLetters = deadLetters;
         this.nanos = nanos;
-        assignment = new Assignment(consumer, commits, topics, group, destination, nanos);
+        assignment = new Assignment(consumer, commits, topics, logs, reader, group, destination, nanos);
         nextTurnNanos = nanos.getAsLong();
     }
 
@@ -108,12 +109,12 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         if (topics.areUnchanged(touched)) {
             deliver(ready);
             if (!uncommitted.isEmpty()) {
-                commits.commit(uncommitted, assignment.site(), topics);
+                commits.commit(uncommitted, assignment.site(), assignment.token(), topics);
             }
         }
         applyBackpressure();
         long rejected = reasons.values().stream().mapToLong(Long::longValue).sum();
-        return new KafkaSource.Progress(acknowledgedRecords, rejected, Map.copyOf(reasons), paused);
+        return new KafkaSource.Progress(acknowledgedRecords, rejected, skippedMessages, Map.copyOf(reasons), paused);
     }
 
     /** Gives what is in flight a moment to end, so that it shows in the group's offsets. */
@@ -181,18 +182,18 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     }
 
     private void take(ConsumerRecords<byte[], byte[]> polled) {
-        Set<TopicPartition> names = new HashSet<>(polled.partitions());
-        names.addAll(polled.nextOffsets().keySet());
-        for (TopicPartition name : names) {
-            assignment.find(name).ifPresent(partition -> {
-                reader.read(polled.records(name), partition.place().read()).forEach(partition::add);
-                // A transaction's marker has an offset but no message. Left behind, it would later pass for a loss.
-                OffsetAndMetadata next = polled.nextOffsets().get(name);
-                if (next != null) {
-                    partition.add(new Message.Skip(next));
-                }
-            });
-        }
+        polled.nextOffsets()
+                .forEach((name, next) -> assignment
+                        .find(name)
+                        .ifPresent(partition -> partition
+                                .fetcher
+                                .admit(polled.records(name), next, nanos.getAsLong())
+                                .ifPresent(fresh -> {
+                                    reader.read(fresh, partition.place().read()).forEach(partition::add);
+                                    // A transaction's marker has an offset but no message. Left behind, it would later
+                                    // pass for a loss.
+                                    partition.add(new Message.Skip(next, 0, null));
+                                })));
     }
 
     private void acknowledge() {
@@ -200,6 +201,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             delivery.outcome().ifPresent(outcome -> {
                 deliveries.remove(delivery);
                 acknowledgedRecords += outcome.records();
+                skippedMessages += outcome.skipped();
                 outcome.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
                 if (outcome.reached().isEmpty()) {
                     Assignment.warnOfMove(namesIn(delivery));
@@ -207,7 +209,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
                 }
                 for (Partition.Cut cut : delivery.cuts()) {
                     Optional.ofNullable(outcome.reached().get(cut.partition()))
-                            .ifPresent(place -> cut.partition().acknowledge(cut, place));
+                            .ifPresent(offset -> cut.partition().acknowledge(cut, offset));
                 }
             });
         }
@@ -252,16 +254,17 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private Map<TopicPartition, Long> uncommitted() {
         return assignment.placed().stream()
                 .filter(partition -> partition.isPlaceStored()
-                        && !commits.shows(partition.name, partition.place().read(), assignment.site()))
+                        && !commits.shows(
+                                partition.name, partition.place().read(), assignment.site(), assignment.token()))
                 .collect(Collectors.toMap(
                         partition -> partition.name,
                         partition -> partition.place().read()));
     }
 
-    /** A topic in doubt does not count. It needs more messages to end that doubt, which is bounded by itself. */
+    /** A topic that has had only a few messages, all bad, does not count. Only more of them can end that doubt. */
     private boolean isFull() {
         return assignment.placed().stream()
-                        .filter(partition -> reader.trusts(partition.name.topic()))
+                        .filter(partition -> !reader.awaitsFirstGood(partition.name.topic()))
                         .mapToLong(Partition::bytes)
                         .sum()
                 >= MOST_BYTES;

@@ -5,46 +5,54 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Decides where a group goes on in the partitions of one topic. The cluster's offset decides, unless an operator has. */
+/**
+ * Decides where a group goes on in the partitions of one topic, and which messages from there may be repeats.
+ *
+ * <p>The group's own offset decides the place, unless an operator has. An offset is its own if the source's token name
+ * has moved it, or the name that the group's commit gives. Every other offset can only make messages count as repeats.
+ */
 final class Starts {
-    /** The ends of the partitions at the brokers. */
-    interface Log {
-        /** Fails with HISTORY_GONE if messages have been dropped, unless that is allowed. */
-        long start(TopicPartition partition);
+    private record Known(Offsets.Entry entry, Place place) {}
 
-        long end(TopicPartition partition);
-    }
+    /** @param opens whether the topic is read afresh, which must be noted among the {@link Openings} first */
+    record Start(Place place, boolean opens) {}
 
     private final String topicId;
     private final String group;
     private final Offsets offsets;
+    private final Map<Integer, List<Known>> byPartition;
+    private final Map<Integer, Offsets.Entry> stored;
     private final int firstPartitions;
-    private final Map<Integer, List<Offsets.Entry>> byPartition;
+    private final long lastStamp;
 
     /** @param partitions how many the topic has now */
     Starts(String topicId, String group, Offsets offsets, int partitions) {
         this.topicId = topicId;
         this.group = group;
         this.offsets = offsets;
-        firstPartitions = offsets.offsets().stream()
-                .mapToInt(entry -> Place.parse(entry.offset()).firstPartitions())
-                .reduce(partitions, Math::min);
-        byPartition = offsets.offsets().stream().collect(Collectors.groupingBy(Offsets.Entry::partition));
+        List<Known> known = offsets.all()
+                .flatMap(entry -> Place.parse(entry.offset()).map(place -> new Known(entry, place)).stream())
+                .toList();
+        byPartition = known.stream().collect(Collectors.groupingBy(one -> one.entry.partition()));
+        stored = offsets.own(group);
+        firstPartitions =
+                known.stream().mapToInt(one -> one.place.firstPartitions()).reduce(partitions, Math::min);
+        lastStamp = lastStampOf(known.stream(), 0);
     }
 
-    /** The group's offset at the site that is being fed. */
-    @Nullable
-    String stored(TopicPartition partition) {
-        return entriesOf(partition).stream()
-                .filter(entry -> entry.group().equals(group) && entry.site().equals(offsets.site()))
-                .map(Offsets.Entry::offset)
-                .findAny()
-                .orElse(null);
+    /** The offset that the group's next batch must move, at the site that is being fed. */
+    Optional<Offsets.Entry> stored(int partition) {
+        return Optional.ofNullable(stored.get(partition));
+    }
+
+    List<String> unheard() {
+        return offsets.unheard();
     }
 
     /** A site that could not be asked matters only if the group may have fed it last. */
@@ -54,47 +62,71 @@ final class Starts {
                 || (commit instanceof Commit.Advice advice && !offsets.unheard().contains(advice.site()));
     }
 
-    Place of(TopicPartition partition, @Nullable Commit commit, Log log) {
-        List<Offsets.Entry> entries = entriesOf(partition);
-        Optional<Place> own = entries.stream()
-                .filter(entry -> entry.group().equals(group))
-                .max(Comparator.comparingLong(Offsets.Entry::stamp))
-                .map(entry -> Place.parse(entry.offset()));
-        if (own.isPresent() && !(commit instanceof Commit.ByHand)) {
-            // A copy that is ahead shows that the site has lost batches.
-            return commit instanceof Commit.Advice advice && advice.topicId().equals(topicId)
-                    ? own.get().repeatingBefore(advice.offset().offset())
-                    : own.get();
-        }
-        return switch (commit) {
-            case null -> at(log.start(partition), mayHaveBefore(partition, log));
-            case Commit.ByHand(var offset) -> Place.at(offset, mayHaveBefore(partition, log), firstPartitions);
-            case Commit.Inherited old -> Place.at(old.offset(), old.sentBefore(), firstPartitions);
-            // The cluster has lost the offset, and perhaps the batches with it.
-            case Commit.Advice advice
-            when advice.topicId().equals(topicId) ->
-                at(log.start(partition), advice.offset().offset());
-            // A mirror has translated the offset of another topic, and rounds it down by an unknown amount.
-            case Commit.Advice advice -> at(advice.offset().offset(), log.end(partition));
-        };
+    /** The offset after the last message that any group may have saved. */
+    long reached(int partition, Logs.Extent log) {
+        return Math.min(
+                log.end(),
+                in(partition).mapToLong(one -> one.place.reached()).max().orElse(0));
     }
 
     /**
-     * The cluster may have had the calls before this offset already. Without an offset it cannot say: they may have come
-     * from files, from a backup, or from a source of format 10. Only a partition that was added later is known to be new.
+     * @param logStart is asked only if the group must begin there
+     * @param mirrorStamp see {@link Openings#lastOfAMirror}
      */
-    private long mayHaveBefore(TopicPartition partition, Log log) {
-        return entriesOf(partition).stream()
-                .mapToLong(entry -> Place.parse(entry.offset()).reached())
-                .max()
-                .orElseGet(() -> partition.partition() < firstPartitions ? log.end(partition) : 0);
+    Start of(int partition, @Nullable Commit commit, Logs.Extent log, LongSupplier logStart, long mirrorStamp) {
+        Commit.Advice advice =
+                commit instanceof Commit.Advice any && any.topicId().equals(topicId) ? any : null;
+        boolean isFromMirror = commit instanceof Commit.Advice && advice == null;
+        Known own = commit instanceof Commit.ByHand
+                ? null
+                : in(partition)
+                        .filter(one -> isOwn(one, advice))
+                        .max(Comparator.comparingLong(one -> one.entry.stamp()))
+                        .orElse(null);
+        Place place = own != null ? own.place : Place.at(offsetOf(commit, advice, logStart), firstPartitions);
+        long since = own != null ? own.entry.stamp() : 0;
+
+        // Without any offset, the calls may have come from files or a backup, unless the partition was added later.
+        boolean isUnknown = in(partition).findAny().isEmpty()
+                && partition < firstPartitions
+                && (commit == null || commit instanceof Commit.ByHand);
+        boolean isMirrored = mirrorStamp > (own != null ? since : lastStampOf(in(partition), lastStamp));
+        long before = isUnknown || isFromMirror || isMirrored ? log.end() : reached(partition, log);
+        // A commit that is ahead shows that the site has lost batches.
+        long committed = advice != null ? advice.offset().offset() : 0;
+        long sent = own == null && commit instanceof Commit.Inherited old ? old.sentBefore() : 0;
+        return new Start(
+                place.repeating(new Repeats(Math.max(before, Math.max(committed, sent)), since)),
+                isUnknown || isFromMirror || commit instanceof Commit.ByHand || mirrorStamp > lastStamp);
     }
 
-    private Place at(long offset, long repeatsBefore) {
-        return Place.at(new OffsetAndMetadata(offset), repeatsBefore, firstPartitions);
+    /** A commit of a source of format 11 names no token, but the offset that it has copied is just as far. */
+    private boolean isOwn(Known known, Commit.@Nullable Advice advice) {
+        String owner = known.entry.owner();
+        boolean isVouchedFor = advice != null
+                && (advice.token() == null
+                        ? advice.offset().offset() == known.place.read()
+                        : advice.token().equals(owner));
+        return known.entry.group().equals(group) && (owner == null || owner.equals(offsets.asker()) || isVouchedFor);
     }
 
-    private List<Offsets.Entry> entriesOf(TopicPartition partition) {
-        return byPartition.getOrDefault(partition.partition(), List.of());
+    private static OffsetAndMetadata offsetOf(
+            @Nullable Commit commit, Commit.@Nullable Advice advice, LongSupplier logStart) {
+        if (commit == null || advice != null) {
+            // A cluster that has lost the offset may have lost the batches with it.
+            return new OffsetAndMetadata(logStart.getAsLong());
+        }
+        // A mirror has translated the offset of another topic, but not its epoch.
+        return commit instanceof Commit.Advice
+                ? new OffsetAndMetadata(commit.offset().offset())
+                : commit.offset();
+    }
+
+    private static long lastStampOf(Stream<Known> known, long otherwise) {
+        return known.mapToLong(one -> one.entry.stamp()).max().orElse(otherwise);
+    }
+
+    private Stream<Known> in(int partition) {
+        return byPartition.getOrDefault(partition, List.of()).stream();
     }
 }

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +29,7 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 
 /** The topic "calls", and its groups' commits. They outlive its consumers. */
-final class FakeBrokers {
+final class FakeBrokers implements Logs {
     final Map<String, Map<TopicPartition, OffsetAndMetadata>> commits = new HashMap<>();
     Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
     boolean isTopicMissing;
@@ -38,6 +38,14 @@ final class FakeBrokers {
     int partitions = 1;
     int mostInAPoll = 500;
     long start;
+    boolean isCompacted;
+
+    /** Offsets of the first partition whose messages no consumer gets. */
+    final Set<Long> hidden = new HashSet<>();
+
+    /** No consumer gets past this offset, as when a transaction is open there. */
+    long stableEnd = Long.MAX_VALUE;
+
     private int epoch = 1;
     private final Map<Integer, List<ConsumerRecord<byte[], byte[]>>> logs = new HashMap<>();
 
@@ -46,7 +54,7 @@ final class FakeBrokers {
     }
 
     /** A null is a tombstone. */
-    void publish(int partition, List<String> values) {
+    synchronized void publish(int partition, List<String> values) {
         for (String value : values) {
             log(partition)
                     .add(new ConsumerRecord<>(
@@ -64,9 +72,32 @@ final class FakeBrokers {
         }
     }
 
-    void loseFrom(int offset) {
+    synchronized void loseFrom(int offset) {
         log(0).subList(offset, log(0).size()).clear();
         epoch++;
+    }
+
+    /** Unlike a broker that loses only its log's end, this one gives its epochs out again. */
+    synchronized void putBack(int offset, int itsEpoch) {
+        loseFrom(offset);
+        epoch = itsEpoch;
+    }
+
+    void electLeader() {
+        epoch++;
+    }
+
+    @Override
+    public synchronized Map<TopicPartition, Extent> extents(Set<TopicPartition> asked) {
+        return asked.stream()
+                .collect(Collectors.toMap(
+                        name -> name,
+                        name -> new Extent(start, log(name.partition()).size(), epoch)));
+    }
+
+    @Override
+    public boolean mayCompact(String topic) {
+        return isCompacted;
     }
 
     void createTopicAgain() {
@@ -86,7 +117,7 @@ final class FakeBrokers {
         return topicId;
     }
 
-    private List<ConsumerRecord<byte[], byte[]>> log(int partition) {
+    private synchronized List<ConsumerRecord<byte[], byte[]>> log(int partition) {
         return logs.computeIfAbsent(partition, _ -> new ArrayList<>());
     }
 
@@ -120,6 +151,7 @@ final class FakeBrokers {
             for (TopicPartition name : active) {
                 var some = log(name.partition()).stream()
                         .skip(positions.get(name).offset())
+                        .filter(message -> message.offset() < stableEnd && !hidden.contains(message.offset()))
                         .limit(mostInAPoll)
                         .toList();
                 if (!some.isEmpty()) {
@@ -173,17 +205,6 @@ final class FakeBrokers {
             return IntStream.range(0, partitions)
                     .mapToObj(number -> new PartitionInfo(topic, number, null, null, null))
                     .toList();
-        }
-
-        @Override
-        public Map<TopicPartition, Long> beginningOffsets(Collection<TopicPartition> asked, Duration timeout) {
-            return asked.stream().collect(Collectors.toMap(name -> name, _ -> start));
-        }
-
-        @Override
-        public Map<TopicPartition, Long> endOffsets(Collection<TopicPartition> asked, Duration timeout) {
-            return asked.stream().collect(Collectors.toMap(name -> name, name ->
-                    (long) log(name.partition()).size()));
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.tercet.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Offsets;
+import dev.tercet.api.Privacy;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -10,53 +11,60 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Keeps offsets with batches, as the lanes do. */
 final class FakeCluster {
     private static final int LANES = 2;
+    private static final String SALT = "salt";
 
-    record Key(String topic, String group, int partition, String site) {}
+    record Key(String topic, String group, int partition, String site, String owner) {}
 
     final Map<Key, Offsets.Entry> offsets = new ConcurrentHashMap<>();
     final List<String> saved = new CopyOnWriteArrayList<>();
     final List<Offsets.Head> heads = new CopyOnWriteArrayList<>();
-    final Set<Long> erased = ConcurrentHashMap.newKeySet();
+    final List<Privacy.Order> erasures = new CopyOnWriteArrayList<>();
+    final AtomicInteger pagesRead = new AtomicInteger();
+    volatile int droppedErasures;
     volatile List<String> unheard = List.of();
     volatile int mostRecords = Integer.MAX_VALUE;
     volatile int batchesLeft = Integer.MAX_VALUE;
-    volatile boolean isOperator = true;
+    volatile boolean mayReadErasures = true;
 
     /** Batches are refused until it is done, and an interrupt does not call them back. */
     volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
+    volatile boolean retriesOnceMore;
+
     private long stamp;
 
-    void erase(long number) {
-        erased.add(number);
+    synchronized void erase(long number) {
+        stamp++;
+        erasures.add(new Privacy.Order(stamp, stamp, List.of(Privacy.fingerprint(SALT, number))));
         saved.removeIf(record -> List.of(record.split(",")).contains(Long.toString(number)));
     }
 
-    private synchronized long saveAt(String site, Offsets.Head head, Edges records) {
+    private synchronized long saveAt(String site, String token, Offsets.Head head, Edges records) {
         Offsets.Advance advance = head.advance();
         assertThat(advance.isValid()).isTrue();
         assertThat(advance.moves().stream()
                         .map(move -> move.partition() % LANES)
                         .distinct())
                 .hasSize(1);
+        boolean isOpening = advance.topic().equals(Openings.TOPIC);
         if (records.size() > mostRecords) {
             throw new TercetException(ErrorCode.TOO_LARGE, "it is too costly");
-        } else if (batchesLeft-- <= 0) {
+        } else if (!isOpening && batchesLeft-- <= 0) {
             throw new TercetException(ErrorCode.FORBIDDEN, "the token is revoked");
         }
+        Map<Integer, Offsets.Entry> own = lookUp(site, token, advance.topic()).own(advance.group());
         for (Offsets.Move move : advance.moves()) {
-            Offsets.Entry found = offsets.get(new Key(advance.topic(), advance.group(), move.partition(), site));
+            Offsets.Entry found = own.get(move.partition());
             if (!Objects.equals(found == null ? null : found.offset(), move.from())) {
                 throw new TercetException(ErrorCode.CONFLICT, "an offset is elsewhere");
             }
@@ -64,30 +72,52 @@ final class FakeCluster {
         stamp++;
         advance.moves()
                 .forEach(move -> offsets.put(
-                        new Key(advance.topic(), advance.group(), move.partition(), site),
-                        new Offsets.Entry(site, advance.group(), move.partition(), move.to(), stamp)));
-        heads.add(head);
+                        new Key(advance.topic(), advance.group(), move.partition(), site, token),
+                        new Offsets.Entry(site, advance.group(), move.partition(), move.to(), stamp, token)));
+        if (!isOpening) {
+            heads.add(head);
+        }
         saved.addAll(IntStream.range(0, records.size())
                 .mapToObj(i -> records.first(i) + "," + records.second(i))
                 .toList());
         return stamp;
     }
 
-    private synchronized Offsets lookUp(String site, String topicId) {
+    private synchronized Offsets lookUp(String site, String token, String topicId) {
         List<Offsets.Entry> found = new ArrayList<>();
         offsets.forEach((key, entry) -> {
             if (key.topic.equals(topicId) && !unheard.contains(key.site)) {
                 found.add(entry);
             }
         });
-        return new Offsets(site, LANES, found, unheard);
+        return Offsets.seenBy(token, site, LANES, found, unheard);
     }
 
-    Destination at(String site) {
+    /** A page has one order. */
+    private Privacy.OrderPage page(String cursor) {
+        pagesRead.incrementAndGet();
+        int number = Math.max(droppedErasures, cursor.startsWith(Privacy.INHERITED) ? 0 : Integer.parseInt(cursor));
+        return new Privacy.OrderPage(
+                SALT,
+                droppedErasures == 0,
+                erasures.stream().skip(number).limit(1).toList(),
+                number + 1 < erasures.size() ? Integer.toString(number + 1) : null);
+    }
+
+    Destination at(String site, String token, boolean allowsUnlisted) {
+        ErasedNumbers erased = new ErasedNumbers(
+                cursor -> {
+                    if (!mayReadErasures) {
+                        throw new TercetException(ErrorCode.FORBIDDEN, "not with this role");
+                    }
+                    return page(cursor);
+                },
+                cursor -> Privacy.Matches.of(page(cursor), List.of()),
+                allowsUnlisted);
         return new Destination() {
             @Override
             public Offsets offsetsIn(String topicId) {
-                return lookUp(site, topicId);
+                return lookUp(site, token, topicId);
             }
 
             @Override
@@ -96,19 +126,19 @@ final class FakeCluster {
                 if (!own.isDone()) {
                     onRetry.accept("the buffers are full");
                     own.join();
+                    if (retriesOnceMore) {
+                        onRetry.accept("the buffers are still full");
+                    }
                 }
-                return saveAt(site, head, records);
+                return saveAt(site, token, head, records);
             }
 
             @Override
             public void awaitCounted(long counted) {}
 
             @Override
-            public Set<Long> erasedAmong(List<Long> numbers) {
-                if (!isOperator && !erased.isEmpty()) {
-                    throw new TercetException(ErrorCode.FORBIDDEN, "this needs an operator");
-                }
-                return numbers.stream().filter(erased::contains).collect(Collectors.toSet());
+            public Map<Long, Long> erasedAmong(long[] numbers, long since) {
+                return erased.among(numbers, since);
             }
 
             @Override

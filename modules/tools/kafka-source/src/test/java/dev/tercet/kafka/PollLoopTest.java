@@ -22,11 +22,14 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PollLoopTest extends Rig {
     /** It reads what {@link #TEXT} does, and lines with a semicolon too. */
@@ -49,7 +52,7 @@ class PollLoopTest extends Rig {
 
         cluster.gate.complete(null);
         runTo(2);
-        assertThat(step()).isEqualTo(new KafkaSource.Progress(2, 0, Map.of(), false));
+        assertThat(step()).isEqualTo(new KafkaSource.Progress(2, 0, 0, Map.of(), false));
     }
 
     @Test
@@ -159,7 +162,7 @@ class PollLoopTest extends Rig {
         kafka.put("bootstrap.servers", "127.0.0.1:1");
         return new KafkaSource(
                 TercetClient.of(List.of(URI.create("http://127.0.0.1:1")), null, null),
-                new KafkaSource.Options(List.of("calls"), TEXT, false, "dead", kafka));
+                new KafkaSource.Options(List.of("calls"), TEXT, false, false, "dead", kafka));
     }
 
     @Test
@@ -302,6 +305,54 @@ class PollLoopTest extends Rig {
         runTo(110);
     }
 
+    /** Most messages of the first partition are bad, and it is fetched first, last, or by itself. */
+    @ParameterizedTest
+    @ValueSource(strings = {"first", "last", "alone"})
+    void aKeyThatGathersTheFewBadMessagesInOnePartitionDoesNotStopTheSource(String order) {
+        brokers.partitions = 12;
+        brokers.mostInAPoll = 6_000;
+        List<String> keyed = IntStream.range(0, 6_000)
+                .mapToObj(i -> i % 4 == 0 ? "1,2" : "anonymous,2")
+                .toList();
+        brokers.publish(0, keyed);
+        IntStream.range(1, 12).forEach(partition -> brokers.publish(partition, List.of(copies(1_500, "3,4"))));
+        start();
+        List<TopicPartition> all = List.copyOf(member.assignment());
+        boolean isLast = order.equals("last");
+        member.assign(all.stream().filter(name -> name.equals(CALLS) != isLast).toList());
+        stepUntil(progress -> progress.records() == (isLast ? 16_500 : 1_500));
+        if (!order.equals("alone")) {
+            member.assign(all);
+            loop.onPartitionsAssigned(all);
+            stepUntil(progress -> progress.records() == 18_000);
+        }
+        assertThat(letters).hasSize(4_500);
+    }
+
+    @Test
+    void aTopicThatIsMostlyBadInEveryPartitionDoes() {
+        brokers.partitions = 12;
+        List<String> national = IntStream.range(0, 900)
+                .mapToObj(i -> i % 3 == 0 ? "1,2" : "a,2")
+                .toList();
+        IntStream.range(0, 12).forEach(partition -> brokers.publish(partition, national));
+        start();
+        assertEndsWith(ErrorCode.BAD_RECORD, "most of the latest messages");
+        assertThat(letters).isEmpty();
+    }
+
+    @Test
+    void aReplayThatEndsWhereTheGroupHadGotIsSent() {
+        publish("1,2", "3;4", "5,6");
+        startAndRunTo(3);
+        for (int replay = 1; replay <= 2; replay++) {
+            setCommit(new OffsetAndMetadata(0));
+            format = BETTER;
+            startAndRunTo(3);
+            assertThat(cluster.saved).filteredOn("3,4"::equals).hasSize(replay);
+        }
+    }
+
     @Test
     void theFirstMessagesOfANewFormatAreSavedOnceTheOptionsArePutRight() {
         readGoodMessagesAndThenBadOnes(900);
@@ -357,7 +408,7 @@ class PollLoopTest extends Rig {
         publish(copies(2_500, "d"));
         publish("1,2");
         startAndRunTo(5_001);
-        assertThat(step()).isEqualTo(new KafkaSource.Progress(1, 0, Map.of(), false));
+        assertThat(step()).isEqualTo(new KafkaSource.Progress(1, 0, 5_000, Map.of(), false));
     }
 
     @Test

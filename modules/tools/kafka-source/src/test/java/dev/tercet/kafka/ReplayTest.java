@@ -3,11 +3,14 @@ package dev.tercet.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Offsets;
+import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,7 +36,7 @@ class ReplayTest extends Rig {
     }
 
     private void assertNothingIsRepeated() {
-        cluster.isOperator = false;
+        cluster.mayReadErasures = false;
         startAndRunTo(4);
         assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,9");
         assertThat(letters).isEmpty();
@@ -147,7 +150,7 @@ class ReplayTest extends Rig {
     void aPartitionThatIsAddedHoldsNoRepeats() {
         brokers.partitions = 2;
         brokers.publish(1, List.of("7,10"));
-        cluster.isOperator = false;
+        cluster.mayReadErasures = false;
         start();
         stepUntil(progress -> progress.records() == 2);
         assertThat(cluster.saved).contains("7,9", "7,10");
@@ -179,11 +182,11 @@ class ReplayTest extends Rig {
     }
 
     @Test
-    void andNeedsAnOperator() {
+    void andNeedsATokenThatMayReadTheList() {
         setCommit(new OffsetAndMetadata(0));
-        cluster.isOperator = false;
+        cluster.mayReadErasures = false;
         start();
-        assertEndsWith(ErrorCode.FORBIDDEN, "operator");
+        assertEndsWith(ErrorCode.FORBIDDEN, "backfill");
         assertThat(cluster.saved).containsExactly("1,2", "4,5");
     }
 
@@ -257,11 +260,201 @@ class ReplayTest extends Rig {
     void newMessagesAtTheOffsetsOfLostOnesAreSaved(boolean isRestarted) {
         brokers.loseFrom(2);
         publish("7,10", "7,11", "7,12");
-        cluster.isOperator = false;
+        cluster.mayReadErasures = false;
         if (isRestarted) {
             start();
         }
         runTo(5);
         assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,10", "7,11", "7,12");
+    }
+
+    /** The commit comes back with the mirror's metadata, is set by hand, or has stayed as it was. */
+    @ParameterizedTest
+    @ValueSource(strings = {"copied", "by hand", "old"})
+    void whatWasReadAtAMirrorIsCheckedBackAtTheFirstTopic(String way) {
+        runTo(4);
+        OffsetAndMetadata old = commit();
+        Optional<Uuid> first = brokers.topicId;
+        brokers.topicId = Optional.of(new Uuid(3, 3));
+        publish("8,1");
+        startAndRunTo(5);
+        cluster.erase(8);
+
+        brokers.topicId = first;
+        setCommit(Map.of("copied", commit(), "by hand", new OffsetAndMetadata(4), "old", old)
+                .get(way));
+        publish("5,6");
+        startAndRunTo(6);
+        assertThat(cluster.saved).contains("5,6").doesNotContain("8,1");
+
+        publish("8,2");
+        cluster.mayReadErasures = false;
+        startAndRunTo(7);
+        assertThat(cluster.saved).contains("8,2");
+    }
+
+    @Test
+    void soIsWhatAnotherGroupHasReadButOnlyAgainstLaterErasures() {
+        runTo(4);
+        publish("8,1", "7,10");
+        group = "replay";
+        token = "operator";
+        startAndRunTo(6);
+        cluster.erase(8);
+        publish("8,2");
+        letters.clear();
+
+        group = "tercet";
+        token = "source";
+        startAndRunTo(7);
+        assertThat(letters).containsExactly("8,1");
+        assertThat(cluster.saved)
+                .contains("8,2")
+                .doesNotContain("8,1")
+                .filteredOn("7,10"::equals)
+                .hasSize(2);
+    }
+
+    @Test
+    void alsoIfItHasOvertakenThisSourceWhileThatRan() {
+        runTo(4);
+        PollLoop overtaken = loop;
+        publish("8,1");
+        group = "replay";
+        startAndRunTo(5);
+        cluster.erase(8);
+
+        loop = overtaken;
+        group = "tercet";
+        brokers.stableEnd = 4;
+        runFor(35);
+        brokers.stableEnd = Long.MAX_VALUE;
+        runTo(5);
+        assertThat(cluster.saved).doesNotContain("8,1");
+    }
+
+    @Test
+    void aFirstStartAlsoChecksWhatFollowsAnOpenTransaction() {
+        cluster.offsets.clear();
+        brokers.commits.clear();
+        brokers.stableEnd = 1;
+        startAndRunTo(1);
+        brokers.stableEnd = Long.MAX_VALUE;
+        runTo(4);
+        assertThat(cluster.saved).doesNotContain("7,3");
+    }
+
+    @Test
+    void aNumberThatIsErasedWhileAReplayIsBeingRefusedStaysErased() {
+        setCommit(new OffsetAndMetadata(0));
+        brokers.mostInAPoll = 1;
+        brokers.stableEnd = 1;
+        startAndRunTo(1);
+        cluster.gate = new CompletableFuture<>();
+        cluster.retriesOnceMore = true;
+        brokers.mostInAPoll = 3;
+        brokers.stableEnd = Long.MAX_VALUE;
+        stepUntil(KafkaSource.Progress::paused);
+        cluster.erase(4);
+        cluster.gate.complete(null);
+        runTo(4);
+        assertThat(cluster.saved).doesNotContain("4,5", "7,3").contains("7,9");
+        assertThat(letters).containsExactly("7,3", "4,5");
+    }
+
+    @Test
+    void aListThatLacksItsOldestErasuresStopsAReplayUntilTheOperatorAgrees() {
+        cluster.erase(4);
+        cluster.droppedErasures = 1;
+        setCommit(new OffsetAndMetadata(0));
+        start();
+        assertEndsWith(ErrorCode.HISTORY_GONE, "--allow-unlisted-erasures");
+        assertThat(cluster.saved).containsExactly("1,2");
+
+        allowsUnlistedErasures = true;
+        startAndRunTo(4);
+        assertThat(letters).containsExactly("4,5");
+    }
+
+    @Test
+    void eachFullPageOfTheListIsFetchedOnce() {
+        LongStream.range(100, 200).forEach(cluster::erase);
+        publish(copies(3_000, "5,6"));
+        cluster.offsets.clear();
+        brokers.commits.clear();
+        cluster.heads.clear();
+        cluster.pagesRead.set(0);
+        startAndRunTo(3_004);
+        assertThat(cluster.pagesRead).hasValueLessThanOrEqualTo(100 + cluster.heads.size());
+    }
+
+    /** It has moved the group's offset far ahead, and keeps one that no source can read. */
+    @Test
+    void anotherTokenNeitherMovesNorSpoilsTheGroupsOffset() {
+        String topic = brokers.topicId.orElseThrow().toString();
+        publish("5,6");
+        for (Offsets.Advance advance : List.of(
+                new Offsets.Advance(topic, "tercet", List.of(new Offsets.Move(0, null, "5:1:0:5:0:1"))),
+                new Offsets.Advance(topic, "billing", List.of(new Offsets.Move(0, null, "42"))))) {
+            cluster.at("oslo", "other", false).save(new Offsets.Head(advance, List.of()), new Edges(0), _ -> {});
+        }
+        startAndRunTo(5);
+        assertThat(Stream.concat(cluster.saved.stream(), letters.stream())).containsOnly("1,2", "4,5", "7,9", "5,6");
+    }
+
+    @Test
+    void aSourceWithAnotherTokenGoesOnWhereTheGroupsCommitSaysAndBack() {
+        token = "another";
+        assertNothingIsRepeated();
+        token = "source";
+        publish("5,6");
+        startAndRunTo(5);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,9", "5,6");
+    }
+
+    @Test
+    void anOffsetOfFormat11IsFollowed() {
+        String topic = brokers.topicId.orElseThrow().toString();
+        cluster.offsets.clear();
+        cluster.offsets.put(
+                new FakeCluster.Key(topic, group, 0, site, null),
+                new Offsets.Entry(site, group, 0, "3:1:0:3:0:1", 1, null));
+        setCommit(new OffsetAndMetadata(1, "tercet cluster production; site oslo; topic " + topic));
+        assertNothingIsRepeated();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void brokersThatArePutBackFromACopyStopTheSourceUntilItIsReset(boolean isRestarted) {
+        runTo(4);
+        runFor(5);
+        brokers.putBack(2, 1);
+        publish("8,10", "8,11", "8,12");
+        if (isRestarted) {
+            start();
+        }
+        assertEndsWith(ErrorCode.HISTORY_GONE, "restored from a copy");
+        setCommit(new OffsetAndMetadata(1));
+        startAndRunTo(5);
+        assertThat(cluster.saved).contains("8,10", "8,11", "8,12").doesNotContain("7,3");
+    }
+
+    @Test
+    void soDoThoseWhoseEpochHasFallen() {
+        brokers.electLeader();
+        publish("5,6");
+        runTo(5);
+        brokers.putBack(2, 1);
+        start();
+        assertEndsWith(ErrorCode.HISTORY_GONE, "fallen from 2 to 1");
+    }
+
+    @Test
+    void theLastMessageMayBeMissingOnlyFromACompactedTopic() {
+        brokers.hidden.add(2L);
+        start();
+        assertEndsWith(ErrorCode.HISTORY_GONE, "restored from a copy");
+        brokers.isCompacted = true;
+        assertNothingIsRepeated();
     }
 }

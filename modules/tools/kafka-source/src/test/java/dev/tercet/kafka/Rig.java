@@ -44,7 +44,9 @@ abstract class Rig {
     String group = "tercet";
     String site = "oslo";
     String clusterName = "production";
+    String token = "source";
     boolean allowsMostlyBad;
+    boolean allowsUnlistedErasures;
     boolean mayBeginLate;
     FakeBrokers.Member member;
     PollLoop loop;
@@ -72,8 +74,9 @@ abstract class Rig {
                 group,
                 new GroupOffsets(member, clusterName, mayBeginLate, () -> nanos),
                 new TopicIds(brokers::idOf, () -> nanos),
+                brokers,
                 new MessageReader(format, allowsMostlyBad, () -> nanos),
-                cluster.at(site),
+                cluster.at(site, token, allowsUnlistedErasures),
                 new DeadLetters(dead, "calls.dead"),
                 () -> nanos);
         List<TopicPartition> all = IntStream.range(0, brokers.partitions)

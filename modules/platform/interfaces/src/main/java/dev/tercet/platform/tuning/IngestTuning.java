@@ -149,8 +149,20 @@ public final class IngestTuning extends DerivedSection {
     /** The receipts that one lane keeps: about 120 MB, or 270 batches a second. */
     public final int maxReceipts = 2_000_000;
 
-    /** The offsets that one lane keeps, in about 8 MB. A new one then takes the place of the one that moved longest ago. */
+    /** A lane keeps this many offsets for one token's name. A new one then replaces that name's longest unmoved. */
     public final int maxOffsets = 20_000;
+
+    /** And this many for all names, in about 24 MB. A name that has used up its share of them is refused. */
+    public final int maxOffsetsOfAll = 3 * maxOffsets;
+
+    /** One name's offsets may add this to a lane's log of receipts: 170 MB in two hours, or 1,000 partitions a second. */
+    public final long offsetBytesPerS = 24_000;
+
+    /** An answer with more offsets than this takes milliseconds of a node's turn, and so waits for the ones before it. */
+    public final int fewOffsets = 1_000;
+
+    /** At this pace, such answers take about a fifth of the turn. */
+    public final int offsetsToldPerS = 100_000;
 
     /** The heap that a record takes while it is encoded: itself, two copies for the sort, and the output. */
     public final long encodingBytesPerRecord = 64;
