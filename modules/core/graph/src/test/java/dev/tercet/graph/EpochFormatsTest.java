@@ -53,7 +53,7 @@ class EpochFormatsTest {
                             random.nextInt(150));
                 }
                 List<Erasure> erasures = turn % 11 == 10
-                        ? List.of(new Erasure(FIRST_NUMBER + 25 * random.nextInt(5), 1 + random.nextInt(6)))
+                        ? List.of(new Erasure(FIRST_NUMBER + 25L * random.nextInt(5), 1 + random.nextInt(6)))
                         : List.of();
                 run.close(records, random.nextInt(1 << random.nextInt(18)), erasures, 1 + turn % 3);
             }
