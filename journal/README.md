@@ -113,6 +113,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [tally-twins](tally-twins.md): a site's second tally takes the first one's entries, once the other site has confirmed them.
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
 - [read-budget](read-budget.md): the threads that all questions share, so that they cannot stop counting.
+- [who-reserves](who-reserves.md): how reads of rows, bodies and replies reserve the heap, and every route's quota.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [retention](retention.md): an age beside each edge, and a sweep that all parts agree on without talking.
 - [entries](entries.md): an age and a date that ride with each edge, and how old files open without a conversion.

@@ -102,6 +102,6 @@ On four cores, replays on `settled` with 100,000 and 200,000 subscribers fell to
 
 - A day later than T's was a 400. The simulation asked before the first T, when that day is in 1970. An analyst would meet the same with a T that froze yesterday, so today now goes by the clock too.
 - A dated edge was packed into two numbers of 63 bits, whose differences the sorter's files cannot hold. A test with the largest subscriber found it. The date now counts from the export's oldest day.
-- A case that was opened seconds before a scan found the same ring took it in, and showed nothing of that, since it had all the edges already. It now gets the ring's score and reason.
+- A case that was opened seconds before a scan found the same ring took it in, and showed nothing of that, since it had all the edges already. It then got the ring's score and reason, which [was still wrong](bugs/case-swallowed-a-ring.md).
 - An open alert followed a lowered date only after 100 s, on a dense graph whose scans were 150 s behind. Only a scan learnt which dates were lowered. Scans that are over 30 s late now check all open alerts at the newest T. A single scan that takes a minute would still break the promise.
 - The Java client would send `if_members` as an array, and the server took only a text. Nothing had used the two together.

@@ -355,7 +355,7 @@ The two late batches got a 200 after 5.7 s, from a node that had just been held 
 In seed 9602 the checker failed to empty a folder that was a mount point. One node stayed down from then on, and promises 7 and 128 were not judged. Seed 9606 has the same kinds of fault in the other order, and was whole.
 
 The 35 false alerts of seed 9608 appeared together, just after a dead node had returned. They name ordinary groups of six to eight numbers. Their reasons say that the rest of the network gained "under 0.1%" of its links in some minutes, when nearly all of its 98,000 links were that new. Seed 9602 had one such alert.
-The judge does not check that share. `Pace` must have put it near zero, perhaps from one empty or lopsided sample. **The cause is not proven, and this has no fix and no test.**
+The judge does not check that share. `Pace` must have put it near zero, perhaps from one empty or lopsided sample. The cause [was found later](bugs/stall-emptied-the-sample.md).
 
 Most alerts took over 15 s on these cores, and the slowest took 164 s, after the losses of power. Promise 58 is no firm promise, but these runs do not bear it out.
 

@@ -298,6 +298,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## Alerts and questions
 
 - [Small rings are missed while the network grows fast](small-rings-amid-growth.md) (**open**)
+- [A short stall raised false alerts by the hundred](stall-emptied-the-sample.md)
+- [A case swallowed the ring among its members](case-swallowed-a-ring.md)
+- [One key opened two cases](one-key-opened-two-cases.md)
+- [One analyst's search for neighbours ended two nodes of three](near-filled-the-heap.md)
+- [Status did not say that the search for rings was behind](status-hid-late-scans.md)
 - [An alert dated an edge after that had left](alert-dated-an-edge-after-it-had-left.md)
 - [One bad sector stopped all reads on a node](group-unanswered-after-damage.md)
 - [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md)
@@ -511,6 +516,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Security and the audit log
 
+- [A list of nested arrays ended a node](nested-list-filled-the-heap.md)
+- [Sign-on accepted access tokens that were not marked as such](unmarked-access-tokens.md)
+- [A revoked token came back when a colleague first used his own](later-issue-revived-a-token.md)
+- [A burst with one new, valid token was refused as a flood of strangers](burst-with-a-new-token.md)
 - [The audit log could not tell two people of one name apart](audit-could-not-tell-namesakes-apart.md)
 - [A node with a full disk told analysts that they were asking too much](audit-log-on-a-full-disk.md)
 - [A disk that hung held replies up for as long as it did](audit-log-on-a-hung-disk.md)
