@@ -219,6 +219,12 @@ public record ClusterRecord(
                 daysFrom);
     }
 
+    /** The same version, for a first record. */
+    public ClusterRecord and(Topology other) {
+        ObjectNode fields = Json.MAPPER.valueToTree(this);
+        return Json.MAPPER.convertValue(fields.set("topology", Json.MAPPER.valueToTree(other)), ClusterRecord.class);
+    }
+
     /** The next version, which builds of an older format refuse. */
     public ClusterRecord inFormat(int newer) {
         ObjectNode fields = Json.MAPPER.valueToTree(this);

@@ -98,21 +98,13 @@ public final class Founding {
                         .array());
     }
 
-    /** The proposed record, with the addresses that the nodes have by now. */
+    /** The proposed record, with the addresses that the nodes have by now. It keeps the format and rules of its files. */
     static Optional<ClusterRecord> proposal(Disk labelled, Topology configured) {
         if (!hasProposal(labelled)) {
             return Optional.empty();
         }
         ClusterRecord record = read(labelled, PROPOSAL, ClusterRecord.class);
-        return Optional.of(ClusterRecord.first(
-                        record.seed(),
-                        record.origin(),
-                        record.firstEpoch(),
-                        record.topology().withAddressesOf(configured),
-                        record.layout(),
-                        record.revocations())
-                .named(record.name())
-                .andDaysFrom(record.daysFrom()));
+        return Optional.of(record.and(record.topology().withAddressesOf(configured)));
     }
 
     /** Whether the folder was filled by a restore, and has not been in a cluster since. */

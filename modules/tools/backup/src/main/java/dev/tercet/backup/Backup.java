@@ -33,6 +33,9 @@ public final class Backup {
     /** Marks a backup that {@link #lacksBatches}. Only its presence matters. */
     static final String LACKS_BATCHES = "lacks-batches";
 
+    /** Marks a backup that {@link #isOnTimetable}. */
+    static final String ON_TIMETABLE = "on-timetable";
+
     private final Location location;
     /** Oldest first. The first is a full backup. */
     private final List<Manifest> chain;
@@ -89,6 +92,11 @@ public final class Backup {
     /** Whether some edges count as seen at the watermark only because their ages could not be found. */
     public boolean lacksAges() {
         return location.read(manifest().watermark() + LACKS_AGES).isPresent();
+    }
+
+    /** Whether every edge is known to have been due to leave by the manifest's {@link Timetable}. */
+    boolean isOnTimetable() {
+        return location.read(manifest().watermark() + "/" + ON_TIMETABLE).isPresent();
     }
 
     /** Whether T was held back, so that it may lack batches or erasures that were acknowledged before it began. */

@@ -451,7 +451,13 @@ public final class BackupWorker implements AutoCloseable {
         if (board.all(note -> note.isClosedAt(at) && note.stored() != null).isEmpty()) {
             return false;
         }
-        writer.publish(codeAt(at), sumOf(notes), stored, at < job.dueStamp);
+        EdgeCode code = codeAt(at);
+        if (code.timetable() != null
+                && notes.getFirst().takesTimetable()
+                && windows().areAllOnTimetableAt(at)) {
+            writer.markOnTimetable(at);
+        }
+        writer.publish(code, sumOf(notes), stored, at < job.dueStamp);
         first.post(true);
         return true;
     }

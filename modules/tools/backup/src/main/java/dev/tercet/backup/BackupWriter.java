@@ -44,6 +44,9 @@ public final class BackupWriter {
     private static final String LACKS_BATCHES_TEXT =
             "T was held back, so this backup may lack batches or erasures that were acknowledged before it began.\n";
 
+    private static final String ON_TIMETABLE_TEXT =
+            "Every edge of this backup was due to leave by the timetable that its manifest names.\n";
+
     /** @param previous the backup that its files build on, if they do */
     record Stored(Manifest.Share share, @Nullable Long previous) {
         String digest() {
@@ -132,6 +135,11 @@ public final class BackupWriter {
     /** Says that the parts may have days, which an earlier release must not take for counts. It must follow {@link #addBatches}. */
     void allowDays() {
         format = Manifest.FORMAT;
+    }
+
+    /** See {@link Backup#isOnTimetable}. That is a fact of the watermark, whichever backup of it stays. */
+    void markOnTimetable(long watermark) {
+        location.write(watermark + "/" + Backup.ON_TIMETABLE, ON_TIMETABLE_TEXT.getBytes(StandardCharsets.UTF_8));
     }
 
     Stored store(EdgeCode code, int part, int parts, PartRows rows) {

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
  * @param newest the backup that has just been taken
  */
 public record Pruning(Location location, Manifest newest, long keepMillis) {
-    private static final Pattern OWN_FILE = Pattern.compile(
-            "(" + Manifest.File.NAME + "|manifest\\.json|full\\.json|lacks-ages|lacks-batches)(\\..{36}\\.partial)?");
+    private static final Pattern OWN_FILE = Pattern.compile("(" + Manifest.File.NAME
+            + "|manifest\\.json|full\\.json|lacks-ages|lacks-batches|on-timetable)(\\..{36}\\.partial)?");
 
     /**
      * Returns the watermarks of those that it has deleted. It fails with CORRUPT, and deletes none, if it cannot tell what

@@ -121,16 +121,12 @@ public record Restore(
         List<String> notes = new ArrayList<>();
         if (then != now) {
             notes.add("The backup's cluster had retention_s = " + then + ", but the new one will have " + now + ".");
-        } else if (keptTimetable() != null) {
+        } else if (keptTimetable() != null && backup.isOnTimetable()) {
             notes.add("The new cluster has the backup's " + topology.parts()
                     + " parts, so each edge leaves just when it would have.");
         } else if (now > 0) {
             notes.add("Restored edges may leave up to 4.2% of the window, or 25 s, later than they would have, since "
-                    + (old == null
-                            ? "the backup is from before format 11."
-                            : "the backup's cluster had " + old.parts() + " parts and epochs of " + old.epochMs()
-                                    + " ms, and the new one has " + topology.parts() + " and "
-                                    + topology.settings().epochMs() + " ms."));
+                    + whyLate(old));
         }
         if (now > 0) {
             notes.add(
@@ -154,6 +150,18 @@ public record Restore(
                             + " LIST --since 0` with each list that you have exported.");
         }
         return notes;
+    }
+
+    private String whyLate(@Nullable Timetable old) {
+        if (old == null) {
+            return "the backup is from before format 11.";
+        }
+        if (keptTimetable() != null) {
+            return "some may have been last seen before format 11, under another retention, or while expiry was paced.";
+        }
+        return "the backup's cluster had " + old.parts() + " parts and epochs of " + old.epochMs()
+                + " ms, and the new one has " + topology.parts() + " and "
+                + topology.settings().epochMs() + " ms.";
     }
 
     private List<SavedBatches.Piece> batches() {

@@ -4,6 +4,7 @@ import dev.tercet.api.Privacy;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The windows of retention that a cluster has had, by stamps.
@@ -26,11 +27,25 @@ record Windows(Privacy.Retention retention, long firstStamp) {
 
     /** Whether records got their ages by the {@link Timetable} at the watermark. A paced or older sweep has other periods. */
     boolean keepsTimetableAt(long watermark) {
-        return eraAt(watermark)
-                .map(era -> era.pace() == null
-                        && era.resumes() * retention.epochMs() <= watermark
-                        && (era.staggered() || era.sweep(settings()).laps() == 1))
-                .orElse(true);
+        return eraAt(watermark).map(era -> keepsTimetable(era, watermark)).orElse(true);
+    }
+
+    /** Whether all the edges that are left at the watermark got their ages so. */
+    boolean areAllOnTimetableAt(long watermark) {
+        long seconds = secondsAt(watermark);
+        long oldest = watermark - 1_000 * seconds - slackMillisAt(watermark);
+        Predicate<RetentionPolicy.Era> keeps = era -> era.seconds() == seconds && keepsTimetable(era, watermark);
+        return seconds > 0
+                && eraAt(oldest).filter(keeps).isPresent()
+                && retention.eras().stream()
+                        .filter(era -> !hasBegun(era, oldest) && hasBegun(era, watermark))
+                        .allMatch(keeps);
+    }
+
+    private boolean keepsTimetable(RetentionPolicy.Era era, long watermark) {
+        return era.pace() == null
+                && era.resumes() * retention.epochMs() <= watermark
+                && (era.staggered() || era.sweep(settings()).laps() == 1);
     }
 
     private Optional<RetentionPolicy.Era> eraAt(long watermark) {

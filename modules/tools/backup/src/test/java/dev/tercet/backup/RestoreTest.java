@@ -27,6 +27,7 @@ import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -1366,6 +1367,7 @@ class RestoreTest {
 
         for (int restores = 1; restores <= 2; restores++) {
             backUpWithAges(_ -> {});
+            assertThat(notesOfARestore()).anyMatch(note -> note.contains("just when it would have"));
             restoreAnew(10 + restores);
 
             assertThat(departures.get()).isEqualTo(due);
@@ -1383,6 +1385,35 @@ class RestoreTest {
                             .filter(row -> row.getLast() + 60_000 + original.epochMs() > stamp)
                             .count());
         }
+    }
+
+    @Test
+    void aRestoreSaysThatEdgesMayBeLateWhileSomeAreLeftFromAnotherTimetable() {
+        topology = topology.with(topology.settings().withForgetting(90, 86_400));
+        startAll();
+        ingest(graph.grow(300));
+        setRetention(60);
+        topology = topology.with(topology.settings().withForgetting(60, 86_400));
+        for (boolean haveLeft : new boolean[] {false, true}) {
+            world.runFor(haveLeft ? 90_000 : 10_000);
+            ingest(graph.grow(300));
+            backUpWithAges(_ -> {});
+            assertThat(String.join(" ", notesOfARestore()))
+                    .contains(haveLeft ? "just when it would have" : "later than they would have");
+        }
+    }
+
+    @Test
+    void soItDoesForAWindowAfterTheUpgradeToStaggeredLaps() {
+        long upgraded = 10_000_000;
+        List<RetentionPolicy.Era> eras = List.of(
+                new RetentionPolicy.Era(3_600, 0, 0, null),
+                new RetentionPolicy.Era(3_600, upgraded / 1_000, 1, null, true, 0));
+        Windows windows = new Windows(new Privacy.Retention(3_600, 0, eras, 1_000, 2, "1"), 0);
+
+        assertThat(List.of(0L, 3_600_000L, 3_800_000L))
+                .map(after -> windows.areAllOnTimetableAt(upgraded + after))
+                .containsExactly(false, false, true);
     }
 
     @Test
