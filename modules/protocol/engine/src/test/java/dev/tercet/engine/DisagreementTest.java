@@ -8,7 +8,9 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
@@ -17,15 +19,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One node holds wrong data that passes every checksum, as a bug or faulty memory could leave it. */
 @Tag("slow")
 class DisagreementTest {
-    private final Cluster cluster = new Cluster().startAll();
-    private final World world = cluster.world;
-    private final Machine victim = world.machine("b-1");
+    private Cluster cluster;
+    private World world;
+    private Machine victim;
+
+    @BeforeEach
+    void start() {
+        use(new Cluster());
+    }
+
+    private void use(Cluster stopped) {
+        cluster = stopped.startAll();
+        world = cluster.world;
+        victim = world.machine("b-1");
+    }
 
     @AfterEach
     void close() {
@@ -129,6 +143,31 @@ class DisagreementTest {
 
         world.machines().forEach(Machine::kill);
         world.machines().forEach(cluster::start);
+        world.runFor(35_000);
+
+        cluster.operate(Operations::endDispute);
+        cluster.awaitWhole();
+        cluster.grow(5);
+        cluster.assertExact();
+    }
+
+    /** The other tallies have trimmed their logs, so the emptied one needs a copy, which it cannot get during a dispute. */
+    @Test
+    void aReplicaThatWaitsForACopyCountsAsEmpty() {
+        cluster.close();
+        use(new Cluster(5, Topologies.of(4, 2, new Settings(null, null, null, 10, null).withParts(2, 2))));
+        for (int round = 0; round < 40; round++) {
+            cluster.grow(2);
+            world.runFor(3_000);
+        }
+        forge(world.machine("d-1"), "tallies/3-", path -> path.replace("/3-", "/1-"));
+        cluster.start(victim);
+        world.runFor(30_000);
+        assertDisputed();
+
+        victim.boot();
+        List.of("graphs", "tallies").forEach(labelled(victim)::delete);
+        cluster.start(victim);
         world.runFor(35_000);
 
         cluster.operate(Operations::endDispute);

@@ -8,6 +8,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Network;
@@ -25,7 +26,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Racing twins send different messages. Every replica has used the first, so all of them match, whichever was wrong. */
 @Tag("slow")
@@ -33,9 +35,12 @@ class TwoResultsTest {
     private static final Tuning CRAMPED = Tuning.from(Draw.random(new Random(1), true));
 
     private boolean isFaulty;
+    private Runnable whenFaulty = () -> {};
 
-    @Test
-    void theirDisputeCannotBeEndedEvenAfterARestart() {
+    /** Without a quorum, only the nodes that have found it can know. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theirDisputeCannotBeEndedEvenAfterARestart(boolean isRegistryAway) {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 3, Cluster.FEW_SHARDS)).with(CRAMPED)) {
             World world = cluster.world;
             cluster.startAll();
@@ -48,10 +53,16 @@ class TwoResultsTest {
             assertThat(cluster.count(Counter.GRAPH_LETTERS_COMPARED)).isPositive();
 
             isFaulty = true;
-            cluster.grow(10);
+            if (isRegistryAway) {
+                whenFaulty = () -> world.cutSite(0);
+                assertThatThrownBy(() -> cluster.grow(100)).isInstanceOf(TercetException.class);
+            } else {
+                cluster.grow(10);
+            }
             world.runFor(5_000);
             isFaulty = false;
             world.machines().forEach(Machine::kill);
+            world.heal();
             world.machines().forEach(cluster::start);
             world.runFor(40_000);
 
@@ -90,6 +101,7 @@ class TwoResultsTest {
                             || !isFaulty) {
                         return letter;
                     }
+                    whenFaulty.run();
                     byte[] body = Json.MAPPER.convertValue(fields.get(1), byte[].class);
                     return (R) Json.MAPPER.convertValue(
                             List.of(fields.get(0), Arrays.copyOf(body, body.length / 2)), letter.getClass());

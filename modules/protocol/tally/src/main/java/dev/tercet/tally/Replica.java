@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.cluster.Digest;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.model.ErrorCode;
@@ -49,6 +50,8 @@ final class Replica implements HostedParts.Replica {
     private @Nullable Store openStore;
     private @Nullable Session session;
     private boolean mayHaveLeftovers;
+    /** Between sessions: whether it is known to have no table. */
+    private boolean isEmpty;
 
     Replica(
             Platform platform,
@@ -116,6 +119,11 @@ final class Replica implements HostedParts.Replica {
         return session;
     }
 
+    /** One that waits for a copy cannot get it during a dispute, and has nothing to differ by. */
+    Digest digest(long epoch) {
+        return session == null && isEmpty ? Digest.EMPTY : session().digest(epoch);
+    }
+
     Donor donor() {
         return donor;
     }
@@ -134,6 +142,7 @@ final class Replica implements HostedParts.Replica {
             return session.run();
         } finally {
             session = null;
+            isEmpty = store.applied() <= identity.origin();
             serving.close();
             scheduler.await(serving.ended());
         }
@@ -152,6 +161,7 @@ final class Replica implements HostedParts.Replica {
         LOG.info("Copying {} from its other replicas", identity.folder());
         try (Pool memory = new Pool(share)) {
             new Copier(platform, identity, memory, others, plan).run();
+            isEmpty = false;
             platform.counters().increment(Counter.TALLY_COPIES);
         } catch (TercetException e) {
             LOG.warn("Could not copy {}: {}", identity.folder(), e.getMessage());
@@ -162,6 +172,7 @@ final class Replica implements HostedParts.Replica {
 
     private void setAsideTable() {
         scheduler.offload(() -> SetAside.table(platform.disk(), identity));
+        isEmpty = true;
         noteLeftovers();
     }
 

@@ -53,7 +53,7 @@ public final class Tallies {
         network.serveStream(ReplicaCopy.BLOCKS, (ask, out) -> donor(ask.part()).sendBlocks(ask, out));
         network.serveStream(ReplicaCopy.SECTION, (ask, out) -> donor(ask.part()).sendSection(ask, out));
         network.serve(ReplicaCopy.INVENTORY, part -> donor(part).inventories());
-        network.serve(Digest.OF_TALLY, ask -> session(ask.part()).digest(ask.epoch()));
+        network.serve(Digest.OF_TALLY, ask -> replicas.get(ask.part()).digest(ask.epoch()));
         network.serve(ReplicaCopy.HISTORY, ask -> session(ask.part()).history(ask));
         membership
                 .reporter()
