@@ -181,6 +181,13 @@ groups:
         annotations:
           summary: "The scans for rings are minutes behind T, so alerts come late."
 
+      # It counts as a node starts, so there may be no earlier sample to increase from.
+      - alert: TercetLaneEndInDoubt
+        expr: tercet_doubtful_lane_ends_total > 0 unless tercet_doubtful_lane_ends_total == tercet_doubtful_lane_ends_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "A lane went on from restarted disks beside a spoilt one; the log of {{ $labels.instance }} says which batches to send again."
+
       - alert: TercetScansSkipped
         expr: sum(increase(tercet_alert_scan_gaps_total[1h])) > 0
         labels: {severity: ticket}

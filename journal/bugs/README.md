@@ -23,6 +23,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A lane's log was ended without its one intact copy](log-ended-without-its-intact-copy.md)
 - [A look-up waited at a lane that had just moved](look-up-at-a-fenced-lane.md)
 - [A lane asked twice for the same loss to be accepted](loss-accepted-twice.md)
+- [One lost entry took a lane's last batches with it](hole-ended-a-lane.md)
 - [A lane that had lost both copies of its end went on as if nothing had happened](lost-end-of-a-lane.md)
 - [Three ways in which a first-seen log was misjudged](lost-end-of-a-log.md)
 - [The next leader forgot that receipts had been lost](lost-receipts-were-forgotten.md)
@@ -166,6 +167,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T waits for the slowest machine](t-waits-for-the-slowest-machine.md) (**open**)
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
+- [The manual's steps did not end a dispute in a cluster older than its history](emptied-replica-kept-a-dispute-open.md)
+- [Two results of one epoch were forgotten if their finder died](two-results-died-with-their-finder.md)
 - [After a restart, a dispute could be ended while graphs still differed](restart-hid-a-dispute.md) (**open**)
 - [Once the wrong node of a dispute was emptied, status blamed the right ones](status-blamed-the-right-nodes.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
@@ -465,6 +468,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Backups, restores and upgrades
 
+- [Folders that an earlier release had restored lost edges early](restored-folders-got-newer-rules.md)
+- [A restore said that edges would leave on time, and some left late](restore-said-on-time.md)
 - [A stopping node said that it was ready, and dropped its requests](stopping-node-said-it-was-ready.md)
 - [A restored cluster took the old cluster's watermarks and cursors for its own](old-watermark-after-a-restore.md) (**open**)
 - [A backup filled the disks of nodes](backup-filled-a-nodes-disk.md)

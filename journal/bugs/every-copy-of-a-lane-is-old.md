@@ -27,6 +27,10 @@ On the simulated runtime, with the reference network's round trips, the median t
 
 It was not kept, since it narrows the bug without closing it. It helps only if the copies lose their last second and the voters do not, whereas snapshots of all machines, or disks that lie about fsync, take that second from both.
 
+**One old disk beside empty ones is reported.** The takeover sees which copies are [empty, old or damaged](hole-ended-a-lane.md). If any is, and the rest have restarted, it logs a warning with the stamp from which to send again, and `TercetLaneEndInDoubt` fires.
+It does not wait. The disk that is left has the same bytes as an intact one that was never sent the batch, so waiting would freeze T whenever a loss of power costs one disk, or a site's disks are lost while its partner restarts. The cluster must ride both out.
+`LostLaneRecordsTest.oneOldDiskBesideAnEmptyOneIsReportedAsDoubtful` holds this.
+
 **A producer can know.** Our clients hold each acknowledged batch for 10 s, and look it up before they let go. One that is denied is sent again under the same name, and reported. The choices were these:
 
 - *Every batch is looked up, not only those before an outage.* An idle producer sees no outage, and an acknowledgement after a restart looks like any other. That costs one small request for each batch.

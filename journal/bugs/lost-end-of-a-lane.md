@@ -19,8 +19,6 @@ and status names both nodes. Either disk ends the wait. If both are gone, retiri
 **A smaller relative.** With one disk empty, and the other's last entry that was known to be confirmed damaged, the takeover waited for that entry for ever, and named nobody.
 It now goes on from the next entry, as it always did past older damage. Only a reader that still needs the lost entry waits.
 
-**Still open.** If all three copies of an entry are lost, and no bookie knows yet that it was confirmed, the log ends before it. The intact entries after it, which are those of the last round trip, go with it.
-The takeover says that the end is not certain, so the loss is noticed if a reader or the bookmark has seen those entries, and otherwise not. The test below met this when another change shifted its timing; the rule that finds the end is older.
-A later entry could be taken for proof of a loss, but we have not shown that a bookie which restarts never has such a hole for a harmless reason, and a false alarm would freeze T. `ReplicatedLogTest.norDoesItTakeTheEntriesAfterItAlong` is expected to fail.
+A later bug of the same kind is that [a lost entry took the ones after it along](hole-ended-a-lane.md).
 
-**Held by** `LostLaneEndTest` and `ReplicatedLogTest.oneEntryThatBothBookiesHaveLostDoesNotStopATakeover`. The old code fails each of these cases.
+**Held by** `LostLaneEndTest` and `ReplicatedLogTest.oneEntryThatBothBookiesHaveLostDoesNotStopATakeoverOrCutTheLogShort`. The old code fails each of these cases.

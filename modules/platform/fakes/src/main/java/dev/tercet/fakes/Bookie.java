@@ -4,7 +4,7 @@ import dev.tercet.platform.Ledgers;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.function.BiPredicate;
 
 /** The ledger entries on one machine's disk. After a restart it takes no appends to older ledgers, like a real one. */
 final class Bookie {
@@ -82,9 +82,12 @@ final class Bookie {
     }
 
     /** An entry that fails its checksum cannot be read, but the bookie knows that it once had it. */
-    void damage(LongPredicate isHit) {
+    void damage(BiPredicate<Long, byte[]> isHit) {
         ledgers.values()
-                .forEach(held -> held.entries.keySet().removeIf(entry -> isHit.test(entry) && held.damaged.add(entry)));
+                .forEach(held -> held.entries
+                        .entrySet()
+                        .removeIf(entry ->
+                                isHit.test(entry.getKey(), entry.getValue()) && held.damaged.add(entry.getKey())));
     }
 
     long usedBytes() {

@@ -130,7 +130,12 @@ public final class DiskFaults {
 
     /** In every ledger, the entries with these numbers fail their checksums from now on. */
     public void damageLedgers(LongPredicate entries) {
-        machine.bookie.damage(entries);
+        machine.bookie.damage((entry, _) -> entries.test(entry));
+    }
+
+    /** The same for the entries that are larger than this. */
+    public void damageLedgerEntriesOver(int bytes) {
+        machine.bookie.damage((_, content) -> content.length > bytes);
     }
 
     boolean fails(DiskOperation operation) {

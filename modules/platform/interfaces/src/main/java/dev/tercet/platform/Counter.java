@@ -42,6 +42,7 @@ public enum Counter {
     NOT_READY_REFUSALS("Batches refused because their lane had no leader, or its leader could not stamp them"),
     BATCH_RETRIES("Attempts that were repeated because a lane's leader was missing or silent"),
     RECEIPT_GAPS("Stretches of a lane's receipts that were lost at both sites, and were skipped"),
+    DOUBTFUL_LANE_ENDS("Takeovers that found a copy of a lane spoilt, and had to believe the restarted rest"),
     LANE_TAKEOVERS("Times that this node became the leader of a lane"),
 
     // Disks and repair.

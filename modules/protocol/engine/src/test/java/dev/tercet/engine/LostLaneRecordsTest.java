@@ -14,11 +14,15 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Registry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -249,6 +253,59 @@ class LostLaneRecordsTest {
         }
     }
 
+    /** The same bytes would be there if the batch had never been sent, so the lane goes on. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneOldDiskBesideAnEmptyOneIsReportedAsDoubtful(boolean areDisksBad) {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(2_000);
+            List<Machine> holders = holders(cluster);
+            Machine.Backup old = holders.getLast().backUp();
+            Map<String, Registry.Document> documents = cluster.world.documents();
+            cluster.saveOneBatch();
+            cluster.world.machines().forEach(Machine::kill);
+            if (areDisksBad) {
+                holders.getFirst().wipe();
+                holders.getLast().rollBack(old);
+                documents.forEach(cluster.world::putDocument);
+            }
+            cluster.world.heal();
+            cluster.startAll().awaitWhole();
+
+            assertThat(cluster.count(Counter.DOUBTFUL_LANE_ENDS) > 0).isEqualTo(areDisksBad);
+        }
+    }
+
+    /** Both batches are sent at once, so neither copy says that the first was confirmed. */
+    @Test
+    void aBatchThatIsDamagedEverywhereIsMissedAndTheNextOneIsKept() {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(2_000);
+            List<Machine> holders = holders(cluster);
+            Machine leader = cluster.world.machine("a-1");
+            Ingest ingest = cluster.call("a-1", Engine::ingest);
+            Ingest.Batch large = new Ingest.Batch(
+                    "p",
+                    1,
+                    Edges.wrap(new Random(1).longs(600, 1_000_000, 1_800_000).toArray()));
+            List<CompletableFuture<Long>> stamps = Stream.of(large, batch(2))
+                    .map(batch -> leader.start(() -> ingest.save(batch).stamp()))
+                    .toList();
+            stamps.forEach(cluster.world::await);
+            cluster.world.machines().forEach(Machine::kill);
+            holders.forEach(holder -> holder.disk().damageLedgerEntriesOver(500));
+            cluster.world.heal();
+            cluster.startAll();
+
+            Operations.LostStamps lost = awaitAndAcceptLoss(cluster);
+            assertThat(stamps.getFirst().join()).isGreaterThan(lost.after()).isLessThanOrEqualTo(lost.through());
+            cluster.awaitWhole();
+            assertThat(edges(cluster)).isOne();
+        }
+    }
+
     @Test
     void anErasureThatIsGivenUpIsNotListedAsDone() {
         try (Cluster cluster = started(5, 1)) {
@@ -444,8 +501,12 @@ class LostLaneRecordsTest {
     }
 
     private static long save(Cluster cluster, long sequence) {
-        Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(SUBSCRIBER, 1_800_000 + sequence));
-        return cluster.call("a-1", engine -> engine.ingest().save(batch)).stamp();
+        return cluster.call("a-1", engine -> engine.ingest().save(batch(sequence)))
+                .stamp();
+    }
+
+    private static Ingest.Batch batch(long sequence) {
+        return new Ingest.Batch("p", sequence, Edges.wrap(SUBSCRIBER, 1_800_000 + sequence));
     }
 
     private static long edges(Cluster cluster) {

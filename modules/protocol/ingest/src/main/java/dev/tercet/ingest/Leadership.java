@@ -264,12 +264,27 @@ final class Leadership {
     private Optional<Loss> checkEnd(LaneId id, ReplicatedLog.End end, long counted) {
         if (!readers.isShort(id, end, counted)) {
             lostEnds.remove(id);
+            reportDoubt(id, end);
             return Optional.empty();
         }
         if (lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
             LOG.error("{} have lost what followed epoch {} in lane {}", end.nodes(), end.mark(), name(id));
         }
         throw new TercetException(ErrorCode.NOT_READY, "every copy of the end of its log is lost");
+    }
+
+    /** An intact disk looks like one that was put back by less than the bookmark shows. To wait would stop T after every lost disk. */
+    private void reportDoubt(LaneId id, ReplicatedLog.End end) {
+        if (!end.spoilt().isEmpty()) {
+            platform.counters().increment(Counter.DOUBTFUL_LANE_ENDS);
+            LOG.warn(
+                    "The end of lane {} is in doubt: {} have lost their copies, and the rest of {} have restarted."
+                            + " Unless one of those disks is surely up to date, send the batches with stamps after {} again",
+                    name(id),
+                    end.spoilt(),
+                    end.nodes(),
+                    state.record().settings().stampOf(end.mark()));
+        }
     }
 
     /** The lane can do without lost receipts. But while it waits for a disk to be put back, they are not given up. */

@@ -63,8 +63,9 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
      * @param nodes those that it asked. A new log has none.
      * @param hasVanished they have lost a whole ledger, or its end, so any number of records may have followed the mark
      * @param isCertain a bookie that has not restarted vouches for it. Otherwise all their disks might be old.
+     * @param spoilt if it is not certain, those whose copies were empty, old, damaged or given up. It rests on the others alone.
      */
-    public record End(long mark, List<String> nodes, boolean hasVanished, boolean isCertain) {}
+    public record End(long mark, List<String> nodes, boolean hasVanished, boolean isCertain, List<String> spoilt) {}
 
     /** The last entry of a writer that has {@linkplain #relinquish given its log up}. */
     public record Ending(long ledger, long last, long mark, long offsetBytes) {}

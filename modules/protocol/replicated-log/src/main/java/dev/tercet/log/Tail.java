@@ -33,6 +33,10 @@ import org.slf4j.LoggerFactory;
  *       the {@link Bookmark} names. Otherwise two of three are not enough, since both their disks may be old.
  * </ul>
  *
+ * <p>A restarted bookie's word counts only while its copy shows no <i>damage</i>: it has the last entry that is known to be
+ * confirmed, and none after the one that it lacks. If no such bookie is left and later entries are found, the missing one
+ * is a <i>hole</i>. The log then goes on after it, and whoever reads it is told that a record is lost.
+ *
  * <p>If none of them has anything of the ledger, or the entry that the bookmark names, it has {@linkplain #hasVanished vanished}, and its end is unknown.
  */
 final class Tail {
@@ -45,6 +49,7 @@ final class Tail {
     private final Bookies bookies;
     private final Segment segment;
     private final long bookmarked;
+    private final boolean wasBegun;
     private final Signal learned;
     private final long beganMillis;
     private final TreeMap<Long, Entry> found = new TreeMap<>();
@@ -54,24 +59,36 @@ final class Tail {
     private final Set<String> fenced = new TreeSet<>();
 
     private final Set<String> reading = new TreeSet<>();
-    /** An entry that the old writer is known to have seen confirmed. */
+    private final Map<String, Check> checked = new TreeMap<>();
+    private final Set<String> damaged = new TreeSet<>();
+    /** An entry that the old writer is known to have seen confirmed, or the one after a hole. */
     private long hint = -1;
+
+    private long afterHole = -1;
     /** The first entry, from the hint on, that no bookie has shown yet. */
     private long gap;
 
     // These keep what was known when the end was settled, since late answers go on arriving.
     private boolean isInDoubt;
     private boolean isEndUnknown;
-    private boolean wasEmpty;
+    private List<String> spoilt = List.of();
 
-    /** Works until the scope is closed. */
-    Tail(Platform platform, Scope scope, Bookies bookies, Segment segment, Bookmark bookmark) {
+    /** What a copy is checked for damage against. */
+    private record Check(long confirmed, long gap) {}
+
+    /**
+     * Works until the scope is closed.
+     *
+     * @param wasBegun whether all its bookies are known to have had its first entry
+     */
+    Tail(Platform platform, Scope scope, Bookies bookies, Segment segment, Bookmark bookmark, boolean wasBegun) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.bookies = bookies;
         this.segment = segment;
         this.bookmarked = bookmark.entryIn(segment);
+        this.wasBegun = wasBegun;
         this.beganMillis = scheduler.monotonicMillis();
         this.learned = new Signal(scheduler);
         for (String node : segment.nodes()) {
@@ -80,7 +97,7 @@ final class Tail {
     }
 
     /**
-     * @param confirmed the part of the ledger that all its bookies have taken
+     * @param confirmed the part of the ledger that all its bookies have taken, or that ends with a hole
      * @param rest the entries after it, which may have one copy only
      */
     record End(Segment confirmed, List<Entry> rest) {
@@ -96,7 +113,9 @@ final class Tail {
      */
     @Nullable
     End awaitEnd(Consumer<List<String>> waitingFor) {
-        for (int tries = 1; !learned.await(() -> hasEnded() || hasLostItsEnd(), retryMillis); tries++) {
+        for (int tries = 1;
+                !learned.await(() -> !isAtHole() && (hasEnded() || hasLostItsEnd()), retryMillis);
+                tries++) {
             if (tries == platform.tuning().log().takeoverWarningMillis / retryMillis) {
                 LOG.warn(
                         "Only {} know where ledger {} ends; its lane waits until they are running",
@@ -104,21 +123,32 @@ final class Tail {
                         segment.ledger());
             }
             segment.nodes().stream().filter(bookies::isLostForGood).forEach(lost::add);
-            passLostHint();
+            passHole();
             waitingFor.accept(neededNodes());
         }
         waitingFor.accept(List.of());
         isInDoubt = gap == hint || lacking(Ledgers.Presence.ABSENT).isEmpty();
         isEndUnknown = gap == hint
                 || gap <= bookmarked
-                || lacking(Ledgers.Presence.UNSURE).isEmpty();
-        wasEmpty = gap == 0;
+                || lacking(Ledgers.Presence.UNSURE).isEmpty()
+                || (wasBegun && gap == 0)
+                || (!isDenied() && found.higherKey(gap) != null);
+        spoilt = segment.nodes().stream()
+                .filter(node -> isInDoubt && (damaged.contains(node) || !isHeard(node)))
+                .toList();
         if (gap == hint || gap <= openingId()) {
             return null;
         }
         long last = Math.max(hint, openingId());
+        Entry entry = Objects.requireNonNull(found.get(last));
+        if (last == afterHole && last - 1 > openingId()) {
+            // That entry too may have one copy only.
+            return new End(
+                    segment.endedAt(last - 1, entry.mark(), entry.offsetBytes() - entry.encoded().length),
+                    List.copyOf(found.subMap(last, gap).values()));
+        }
         return new End(
-                segment.through(last, Objects.requireNonNull(found.get(last))),
+                segment.through(last, entry),
                 List.copyOf(found.subMap(last + 1, gap).values()));
     }
 
@@ -151,13 +181,14 @@ final class Tail {
         return isInDoubt;
     }
 
-    /**
-     * Whether it has returned without having seen anything of the ledger, or anything of its end.
-     *
-     * @param wasBegun whether all its bookies are known to have had its first entry
-     */
-    boolean hasVanished(boolean wasBegun) {
-        return isInDoubt && (isEndUnknown || (wasBegun && wasEmpty));
+    /** Whether it has returned without having seen anything of the ledger, or anything of its end. */
+    boolean hasVanished() {
+        return isInDoubt && isEndUnknown;
+    }
+
+    /** If it has returned in doubt, the nodes whose copies were empty, old, damaged or given up. */
+    List<String> spoiltCopies() {
+        return spoilt;
     }
 
     /** Only for a ledger that was used. */
@@ -172,16 +203,25 @@ final class Tail {
         return (first != null && first.isReservation()) || (second != null && second.isOpening()) ? 1 : 0;
     }
 
-    /** A confirmed entry that all bookies have lost must not hide where the ledger ends. Only its readers wait for it. */
-    private void passLostHint() {
-        boolean isLost = gap == hint
-                && segment.nodes().stream()
-                        .allMatch(node -> lost.contains(node) || missingAt(node).containsKey(hint));
-        Long next = found.higherKey(hint);
-        if (isLost && next != null) {
-            hint = next;
+    /** An entry that all bookies have lost must not hide where the ledger ends. Only its readers wait for it. */
+    private void passHole() {
+        if (isAtHole()) {
+            afterHole = found.higherKey(gap);
+            hint = afterHole;
             advance();
         }
+    }
+
+    /** Without its opening, nothing says that an unconfirmed ledger belongs to the log. */
+    private boolean isAtHole() {
+        return found.higherKey(gap) != null && (gap > openingId() || gap == hint) && areAllHeard() && !isDenied();
+    }
+
+    /** Whether a copy that shows no damage lacks the first entry that nobody has shown, so that it was never confirmed. */
+    private boolean isDenied() {
+        return gap > hint
+                && (!lacking(Ledgers.Presence.ABSENT).isEmpty()
+                        || segment.nodes().stream().anyMatch(node -> isHeard(node) && !damaged.contains(node)));
     }
 
     /** The nodes that are down, once no running bookie has anything left to say. Until then, those that cannot be asked. */
@@ -193,9 +233,12 @@ final class Tail {
     }
 
     private boolean hasEnded() {
+        return gap > hint && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || areAllHeard());
+    }
+
+    private boolean areAllHeard() {
         List<String> silent = silentNodes();
-        return gap > hint
-                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || lacksOnlyRemovedNodes(silent));
+        return silent.isEmpty() || (gap > hint && lacksOnlyRemovedNodes(silent));
     }
 
     /** A removal ends only once the lanes have moved, so a dead node is given up for it, unless the others are known to have lost entries. */
@@ -224,8 +267,16 @@ final class Tail {
     /** Those that have not answered about it, and still may. */
     private List<String> silentNodes() {
         return segment.nodes().stream()
-                .filter(node -> !missingAt(node).containsKey(gap) && !lost.contains(node))
+                .filter(node -> !isHeard(node) && !lost.contains(node))
                 .toList();
+    }
+
+    private boolean isHeard(String node) {
+        return missingAt(node).get(gap) == Ledgers.Presence.ABSENT || dueCheck().equals(checked.get(node));
+    }
+
+    private Check dueCheck() {
+        return new Check(Math.max(Math.max(hint, bookmarked), wasBegun ? 0 : -1), gap);
     }
 
     private void fenceAndRead(String node) {
@@ -237,9 +288,13 @@ final class Tail {
                 advance();
                 while (true) {
                     reading.add(node);
-                    readOn(node);
+                    if (missingAt(node).get(gap) == Ledgers.Presence.UNSURE) {
+                        checkForDamage(node);
+                    } else {
+                        readOn(node);
+                    }
                     reading.remove(node);
-                    learned.await(() -> !missingAt(node).containsKey(gap));
+                    learned.await(() -> !isHeard(node));
                 }
             } catch (TercetException unreachable) {
                 reading.remove(node);
@@ -249,20 +304,45 @@ final class Tail {
     }
 
     private void readOn(String node) {
+        read(
+                node,
+                LongStream.concat(LongStream.of(0, 1), LongStream.range(gap, gap + READ_AHEAD))
+                        .distinct()
+                        .filter(id -> id == 0 || !found.containsKey(id)));
+    }
+
+    private void checkForDamage(String node) {
+        Check check = dueCheck();
+        Set<Long> held = read(
+                node,
+                LongStream.concat(LongStream.of(check.confirmed), LongStream.range(gap + 1, gap + READ_AHEAD))
+                        .distinct()
+                        .filter(id -> id >= 0));
+        if (check.confirmed >= check.gap
+                || (check.confirmed >= 0 && !held.contains(check.confirmed))
+                || held.stream().anyMatch(id -> id > check.gap)) {
+            damaged.add(node);
+        }
+        checked.put(node, check);
+        learned.fire();
+    }
+
+    /** Returns those of the entries that the node has. */
+    private Set<Long> read(String node, LongStream ids) {
         TreeMap<Long, CompletableFuture<Ledgers.Entry>> reads = new TreeMap<>();
-        LongStream.concat(LongStream.of(0, 1), LongStream.range(gap, gap + READ_AHEAD))
-                .distinct()
-                .filter(id -> id == 0 || !found.containsKey(id))
-                .forEach(id -> reads.put(id, platform.ledgers().read(node, segment.ledger(), id)));
+        ids.forEach(id -> reads.put(id, platform.ledgers().read(node, segment.ledger(), id)));
+        Set<Long> held = new TreeSet<>();
         reads.forEach((id, read) -> {
             Ledgers.Entry entry = scheduler.await(read);
             if (entry.presence() == Ledgers.Presence.FOUND) {
                 found.put(id, Entry.decode(entry.bytes()));
+                held.add(id);
             } else {
                 missingAt(node).put(id, entry.presence());
             }
             advance();
         });
+        return held;
     }
 
     private Map<Long, Ledgers.Presence> missingAt(String node) {

@@ -94,7 +94,7 @@ final class Takeover {
         try (Scope scope = parent.child()) {
             CompletableFuture<Draft> draft = early != null ? early : startDraft(scope, author, oldWriters(catalog));
             List<Tail> tails = catalog.open().stream()
-                    .map(open -> new Tail(platform, scope, bookies, open, Bookmark.of(bookmark)))
+                    .map(open -> new Tail(platform, scope, bookies, open, Bookmark.of(bookmark), catalog.areBegun()))
                     .toList();
             if (early == null
                     || tails.size() != 1
@@ -146,15 +146,17 @@ final class Takeover {
     }
 
     private static ReplicatedLog.End describe(Tail.End end, Catalog catalog, List<Tail> tails) {
-        List<Segment> vanished = tails.stream()
-                .filter(tail -> tail.hasVanished(catalog.areBegun()))
-                .map(Tail::segment)
-                .toList();
+        List<Segment> vanished =
+                tails.stream().filter(Tail::hasVanished).map(Tail::segment).toList();
         return new ReplicatedLog.End(
                 Math.max(end.mark(), catalog.excusedMark()),
                 nodesOf(vanished.isEmpty() ? catalog.open() : vanished),
                 !vanished.isEmpty(),
-                tails.stream().noneMatch(Tail::isInDoubt));
+                tails.stream().noneMatch(Tail::isInDoubt),
+                tails.stream()
+                        .flatMap(tail -> tail.spoiltCopies().stream())
+                        .distinct()
+                        .toList());
     }
 
     private static List<String> nodesOf(List<Segment> segments) {

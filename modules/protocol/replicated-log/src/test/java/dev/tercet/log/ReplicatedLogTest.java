@@ -14,7 +14,6 @@ import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -116,37 +115,110 @@ class ReplicatedLogTest {
         }
     }
 
-    @Test
-    void oneEntryThatBothBookiesHaveLostDoesNotStopATakeover() {
+    /** An entry is known to be confirmed only if the next was sent after that, which the last ones of a stream are not. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 1})
+    void oneEntryThatBothBookiesHaveLostDoesNotStopATakeoverOrCutTheLogShort(int streamed) {
         for (long entry = 15; entry < 20; entry++) {
             try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
                 Writers.Writer old = writers.takeOver("a-2");
-                // An entry is known to be confirmed only if the next was sent after that.
-                LongStream.range(0, 20).forEach(mark -> writers.write(old, mark, mark + 1));
-                assertThat(markAfterLosing(entry, writers, old)).isEqualTo(19);
+                for (long mark = 0; mark < 20; mark += streamed) {
+                    writers.write(old, mark, mark + streamed);
+                }
+                assertThat(markAfterLosing(entry, writers, old))
+                        .as("without entry %d", entry)
+                        .isEqualTo(19);
             }
         }
     }
 
-    /** The records follow each other so closely that the last ones are not yet known to be confirmed. */
-    @Test
-    @KnownBug(page = "lost-end-of-a-lane", failsWith = "lost entries that cut the log short")
-    void norDoesItTakeTheEntriesAfterItAlong() {
-        List<Long> cuts = new ArrayList<>();
-        for (long entry = 15; entry < 20; entry++) {
-            try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
-                Writers.Writer old = writers.takeOver("a-2");
-                writers.write(old, 0, 20);
-                long mark = markAfterLosing(entry, writers, old);
-                if (mark != 19) {
-                    // The bug costs only the last round trip's records, and the lane is told to ask its readers.
-                    assertThat(mark).isBetween(17L, 18L);
-                    assertThat(writers.lastEnd.isCertain()).isFalse();
-                    cuts.add(entry);
-                }
+    /** None of the last ten is known to be confirmed. Record 14 is entry 15. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aHoleIsToldToItsReaderAndWhatFollowsItGetsNewCopies(int width) {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writeTenAtOnce(writers);
+            Machine partner = writers.world.machine(old.log().partner());
+            List<Machine> holders = List.of(old.machine(), writers.world.machine("a-1"), partner);
+            holders.forEach(holder -> holder.disk().damageLedgers(id -> id >= 15 && id < 15 + width));
+            holders.forEach(writers::boot);
+
+            Writers.Writer successor = writers.takeOver("a-1");
+            LogReader reader = successor.log().read(0);
+            for (long mark = 0; mark < 14; mark++) {
+                assertThat(successor.machine().call(reader::next).mark()).isEqualTo(mark);
             }
+            assertThatThrownBy(() -> successor.machine().call(reader::next)).hasMessageContaining("have lost entry 15");
+
+            successor
+                    .machine()
+                    .call(() -> successor
+                            .log()
+                            .giveUp(reader.segmentNumber(), lost -> new Loss(-1, lost.toMark(), false, lost.nodes())));
+            partner.wipe();
+            assertThat(writers.marks(successor, 0)).isEqualTo(Writers.range(14 + width, 20));
         }
-        assertThat(cuts).as("lost entries that cut the log short").isEmpty();
+    }
+
+    /** A loss of power may tear one journal, so that it keeps an entry but not the one before. Neither was confirmed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoleIsHarmlessIfAnUndamagedCopyEndsBeforeIt(boolean isSpareEmpty) {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writeTenAtOnce(writers);
+            Machine partner = writers.world.machine(old.log().partner());
+            Machine spare = writers.world.machine("a-1");
+            old.machine().disk().damageLedgers(id -> id == 15);
+            List.of(spare, partner).forEach(holder -> holder.disk().damageLedgers(id -> id >= 15));
+            if (isSpareEmpty) {
+                spare.wipe();
+            }
+            List.of(old.machine(), spare, partner).forEach(writers::boot);
+
+            assertThat(writers.marks(writers.takeOver("a-1"), 0)).isEqualTo(Writers.range(0, 14));
+            assertThat(writers.lastEnd.hasVanished()).isFalse();
+        }
+    }
+
+    @Test
+    void anOldCopyThatLacksConfirmedEntriesDoesNotMakeAHoleHarmless() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writeTenAtOnce(writers);
+            Machine partner = writers.world.machine(old.log().partner());
+            Machine spare = writers.world.machine("a-1");
+            partner.disk().damageLedgers(id -> id == 15);
+            List.of(old.machine(), spare).forEach(holder -> holder.disk().damageLedgers(id -> id >= 5));
+            List.of(old.machine(), spare, partner).forEach(writers::boot);
+
+            assertThat(writers.takeOver("a-1").log().mark()).isEqualTo(19);
+        }
+    }
+
+    /** The disk that is left may lack the last records, which no bookmark names yet. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEndIsDoubtfulIfItRestsOnOneRestartedDiskBesideEmptyOnes(boolean areOthersEmpty) {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writeTenAtOnce(writers);
+            Machine partner = writers.world.machine(old.log().partner());
+            if (areOthersEmpty) {
+                partner.disk().damageLedgers(id -> id >= 15);
+                writers.world.machines(0).forEach(Machine::wipe);
+            }
+            writers.world.machines(0).forEach(writers::boot);
+            writers.boot(partner);
+
+            writers.takeOver("a-1");
+            assertThat(writers.lastEnd.spoilt()).isEqualTo(areOthersEmpty ? List.of("a-2", "a-1") : List.of());
+        }
+    }
+
+    private static Writers.Writer writeTenAtOnce(Writers writers) {
+        Writers.Writer writer = writers.takeOver("a-2");
+        writers.write(writer, 0, 10);
+        LongStream.range(10, 19).forEach(writer::append);
+        writers.world.await(writer.append(19));
+        return writer;
     }
 
     private static long markAfterLosing(long entry, Writers writers, Writers.Writer old) {
