@@ -1372,10 +1372,10 @@ class RestoreTest {
 
             assertThat(departures.get()).isEqualTo(due);
             assertThat(retention().seed()).isEqualTo(original.seed());
-            assertThat(world.machine("b-2")
-                            .call(engines.get("b-2").operations()::identity)
-                            .name())
-                    .isNotEqualTo(name);
+            Operations.Identity restored =
+                    world.machine("b-2").call(engines.get("b-2").operations()::identity);
+            assertThat(restored.name()).isNotEqualTo(name);
+            graph.cluster = new Operations.Identity(graph.cluster.name(), restored.firstStamp());
         }
         for (int step = 0; retentionS == 60 && step < 12; step++) {
             long stamp = due.stream().mapToLong(List::getLast).min().orElseThrow() + 60_000 + 3_700L * step;
