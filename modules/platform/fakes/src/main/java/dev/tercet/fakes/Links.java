@@ -96,6 +96,14 @@ final class Links {
         directions[from][to].mbitS = mbitS;
     }
 
+    void stallBulk(int site) {
+        for (int other = 0; other < directions.length; other++) {
+            if (other != site) {
+                directions[site][other].busyUntilMicros[Traffic.BULK.ordinal()] = Long.MAX_VALUE;
+            }
+        }
+    }
+
     void heal(int from, int to) {
         Direction direction = directions[from][to];
         direction.cut = false;

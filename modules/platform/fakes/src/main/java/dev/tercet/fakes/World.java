@@ -171,6 +171,11 @@ public final class World implements AutoCloseable {
         links.cap(b, a, mbitS);
     }
 
+    /** The site's links still carry calls, but no ledger's entries and no streams, until they are healed. */
+    public void stallBulk(int site) {
+        links.stallBulk(site);
+    }
+
     /** That many messages in a hundred are lost or come seconds late, everywhere, the registry's included. */
     public void makeFlaky(int percent) {
         links.flakyPercent = percent;

@@ -15,7 +15,10 @@ public final class Diagnosis {
     public enum Kind {
         /** A site that is not retired is out of reach. */
         SITE,
-        /** A lane has no leader, a part or a duty has no replicas that are ready at T, or nobody can publish T. */
+        /**
+         * A lane has no leader, T waits for one that has stopped sealing, a part or a duty has no replicas that are ready
+         * at T, or nobody can publish T.
+         */
         ROLE,
         /** Nothing is missing. If T is late, there is too much work or a link is too narrow. */
         SLOW
@@ -48,7 +51,7 @@ public final class Diagnosis {
         }
         long gapEpochs = Math.abs(new Frontier(state, peers).counted(tuning.deadlines().lateMillis)
                 - state.progress().watermark());
-        return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis) || hasLeaderlessLane()
+        return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis) || lacksALane()
                 ? Kind.ROLE
                 : Kind.SLOW;
     }
@@ -75,11 +78,21 @@ public final class Diagnosis {
         return blockers().stuckLanes();
     }
 
-    private boolean hasLeaderlessLane() {
+    private boolean lacksALane() {
         int lanesPerSite = state.record().settings().lanesPerSite();
         return IntStream.range(0, state.record().sites())
                 .anyMatch(site -> IntStream.range(0, lanesPerSite)
-                        .anyMatch(index -> peers.laneLeader(site, index).isEmpty()));
+                        .anyMatch(index -> peers.laneLeader(site, index).isEmpty()
+                                || peers.lane(site, index)
+                                        .filter(lane -> holdsT(lane.report()))
+                                        .isPresent()));
+    }
+
+    /** An overload can make seals late too, but counting is then further behind than they are. */
+    private boolean holdsT(LaneReport lane) {
+        long sealedMillis = state.record().settings().stampOf(lane.sealed());
+        return clock.nowMillis() - sealedMillis > clusterTuning.stageBehindMillis
+                && sealedMillis - state.watermarkMillis() <= clusterTuning.publishingGapMillis;
     }
 
     private Blockers blockers() {

@@ -10,7 +10,7 @@ import java.util.List;
  * @param records acknowledged since this node became its leader
  * @param partner the node that has the second copy
  * @param laggards the nodes that have lately been slow to store their copies
- * @param isOverloaded whether its leader has lately refused a batch because counting is behind
+ * @param isOverloaded whether its leader has lately refused a batch because counting is behind, with no fault to explain that
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record LaneReport(

@@ -1,5 +1,8 @@
 package dev.tercet.cluster;
 
+import java.util.function.IntPredicate;
+import java.util.HashSet;
+import java.util.Set;
 import dev.tercet.api.Status.Cause;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
@@ -42,6 +45,7 @@ final class SlowStages {
 
     private List<Cause> lanes() {
         List<Cause> causes = new ArrayList<>();
+        Set<Integer> lateSites = new HashSet<>();
         for (int site = 0; site < record.sites(); site++) {
             for (int index = 0; index < record.settings().lanesPerSite(); index++) {
                 String name = topology.nameOf(site, index);
@@ -49,6 +53,7 @@ final class SlowStages {
                 if (lane.isPresent() && !peers.isAlive(lane.get().node())) {
                     causes.add(new Cause("node", lane.get().node(), "down; lane " + name + " is failing over"));
                 } else if (lane.isEmpty() || lane.get().report().sealed() < expectedEpoch) {
+                    lateSites.add(site);
                     List<String> laggards =
                             lane.map(from -> from.report().laggards()).orElse(List.of());
                     laggards.forEach(
@@ -59,6 +64,7 @@ final class SlowStages {
                 }
             }
         }
+        causes.addAll(0, badLinks(lateSites::contains));
         return causes;
     }
 
@@ -69,7 +75,7 @@ final class SlowStages {
         }
         return parts.isEmpty()
                 ? parts
-                : Stream.concat(badLinks().stream(), parts.stream()).toList();
+                : Stream.concat(badLinks(_ -> true).stream(), parts.stream()).toList();
     }
 
     private List<From<TallyReport>> talliesThatTWaitsFor(Part part) {
@@ -95,20 +101,29 @@ final class SlowStages {
         return causes;
     }
 
-    private List<Cause> badLinks() {
+    private List<Cause> badLinks(IntPredicate isAnEnd) {
         List<Cause> causes = new ArrayList<>();
         for (int from = 0; from < record.sites(); from++) {
             for (int to = from + 1; to < record.sites(); to++) {
-                int millis = links.roundTripMillis(from, to);
-                boolean isBad = millis < 0
-                        || links.isSlow(from, to)
-                        || millis > 2 * topology.roundTripMs(from, to) + congestedExtraMillis;
-                if (isBad && !record.isRetired(from) && !record.isRetired(to)) {
-                    String detail = millis < 0 ? "down" : "congested: a round trip takes " + millis + " ms";
-                    causes.add(new Cause("link", topology.siteName(from) + "-" + topology.siteName(to), detail));
+                if ((isAnEnd.test(from) || isAnEnd.test(to)) && !record.isRetired(from) && !record.isRetired(to)) {
+                    String name = topology.siteName(from) + "-" + topology.siteName(to);
+                    troubleOf(from, to).ifPresent(detail -> causes.add(new Cause("link", name, detail)));
                 }
             }
         }
         return causes;
+    }
+
+    /** A link may be too narrow without a queue, or still be avoided after its mending, so only a long round trip is quoted. */
+    private Optional<String> troubleOf(int from, int to) {
+        int millis = links.roundTripMillis(from, to);
+        if (millis < 0) {
+            return Optional.of("down");
+        } else if (millis > 2 * topology.roundTripMs(from, to) + congestedExtraMillis) {
+            return Optional.of("congested: a round trip takes " + millis + " ms");
+        }
+        return links.isSlow(from, to)
+                ? Optional.of("avoided: it was too slow, and no probe has got through since")
+                : Optional.empty();
     }
 }

@@ -269,8 +269,9 @@ final class AdmissionController {
         refusingUntilMillis = scheduler.monotonicMillis() + tuning.periodMillis;
     }
 
-    boolean hasRefusedLately() {
-        return scheduler.monotonicMillis() < refusingUntilMillis;
+    /** Whether a batch has lately been refused, and no fault holds T. */
+    boolean isOverloaded() {
+        return scheduler.monotonicMillis() < refusingUntilMillis && state != State.OUTAGE && !mayBeOutage;
     }
 
     /**

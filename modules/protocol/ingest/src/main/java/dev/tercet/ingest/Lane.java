@@ -239,7 +239,7 @@ final class Lane {
                 log.partner(),
                 redundant,
                 laggards.recent(),
-                health.controller.hasRefusedLately());
+                health.controller.isOverloaded());
     }
 
     /**

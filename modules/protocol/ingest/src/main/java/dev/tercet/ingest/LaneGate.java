@@ -69,6 +69,9 @@ final class LaneGate {
     /** Whether the lane was overloaded when T last moved as usual. */
     private boolean wasOverloaded;
 
+    /** Whether T has stood still for longer than a failover takes. */
+    private boolean isStuck;
+
     private boolean closed;
 
     /** @param configuredPerS the lane's share of its site's rate, or 0 if that is not known */
@@ -200,6 +203,7 @@ final class LaneGate {
             allowance.fill();
         }
         observedState = controller.state();
+        isStuck = stillMillis >= tuning.failoverMillis;
         turns.observe(nowMillis);
         reserve.observe(watermark);
         wakeFirst();
@@ -244,12 +248,15 @@ final class LaneGate {
         return controller.isRefusing() && turns.keepOut(records);
     }
 
-    /** While an outage is in doubt, a lane that was not overloaded still takes a batch now and then. */
+    /**
+     * While an outage is in doubt, or T stands still for an unknown reason, a lane that was not overloaded still takes a
+     * batch now and then.
+     */
     private boolean hasTokens() {
         long nowMillis = scheduler.monotonicMillis();
         return controller.hasAllowance()
                 ? allowance.hasTokens(nowMillis)
-                : controller.doubtsAnOutage() && !wasOverloaded && nowMillis - stampedMillis >= tuning.periodMillis;
+                : (controller.doubtsAnOutage() || isStuck) && !wasOverloaded && nowMillis - stampedMillis >= tuning.periodMillis;
     }
 
     /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */
