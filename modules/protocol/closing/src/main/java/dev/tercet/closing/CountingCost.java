@@ -34,6 +34,11 @@ final class CountingCost {
     record Measured(List<Epoch> recent, List<Epoch> graded) {
         static final Measured NOTHING = new Measured(List.of(), List.of());
 
+        /** That of the median entry of all time, which no passing trouble moves. It is 0 if unknown. */
+        double usualMillisPerEntry() {
+            return recent.size() < LEAST_EPOCHS ? 0 : median(graded);
+        }
+
         /** Whether it is of notably more entries. */
         boolean exceeds(Measured other) {
             long others = entriesOf(other.graded);

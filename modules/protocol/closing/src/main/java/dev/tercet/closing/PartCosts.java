@@ -1,5 +1,8 @@
 package dev.tercet.closing;
 
+import java.util.function.ToDoubleFunction;
+import dev.tercet.platform.Rpc;
+import dev.tercet.closing.CountingCost.Measured;
 import dev.tercet.closing.AgeSurvey.Ask;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
@@ -39,6 +42,17 @@ public final class PartCosts {
         return last.workMillis;
     }
 
+    /** What an entry has cost the slowest duty over its whole life, or 0 if that is unknown. A duty's parts are alike. */
+    public double usualMillisPerEntry() {
+        List<Part> parts = state.record().layout().allParts().stream()
+                .filter(part -> part.index() == 0)
+                .toList();
+        return new FanOut(platform)
+                .each(parts, part -> leastOf(part, CostKeeper.MEASURED, Measured::usualMillisPerEntry)).stream()
+                .flatMap(Optional::stream)
+                .reduce(0.0, Math::max);
+    }
+
     private long estimate(List<Part> parts) {
         FanOut fanOut = new FanOut(platform);
         double millisPerEntry = fanOut.each(parts, part -> millisPerEntry(part).orElse(0.0)).stream()
@@ -66,21 +80,25 @@ public final class PartCosts {
 
     /** That of the part's fastest leader, since T follows whichever site is ahead. */
     Optional<Double> millisPerEntry(Part part) {
+        return leastOf(part, AgeSurvey.COST, millis -> millis);
+    }
+
+    private <R> Optional<Double> leastOf(Part part, Rpc<Part, R> question, ToDoubleFunction<R> millisOf) {
         List<String> nodes = state.record().replicas(part).stream()
                 .filter(membership.peers()::isAlive)
                 .toList();
         return new FanOut(platform)
-                .each(nodes, node -> measuredAt(node, part)).stream()
+                .each(nodes, node -> measuredAt(node, part, question).map(millisOf::applyAsDouble).orElse(0.0)).stream()
                         .filter(millis -> millis > 0)
                         .min(Double::compare);
     }
 
-    private double measuredAt(String node, Part part) {
+    private <R> Optional<R> measuredAt(String node, Part part, Rpc<Part, R> question) {
         try {
             long timeoutMillis = platform.tuning().deadlines().nodeSilenceMillis;
-            return platform.scheduler().await(membership.crossSite().call(node, AgeSurvey.COST, part, timeoutMillis));
+            return Optional.of(platform.scheduler().await(membership.crossSite().call(node, question, part, timeoutMillis)));
         } catch (TercetException unknown) {
-            return 0;
+            return Optional.empty();
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.closing.PartCosts;
 import dev.tercet.alerts.Alerting;
 import dev.tercet.alerts.Poster;
 import dev.tercet.api.Alerts;
@@ -117,7 +118,9 @@ public final class Engine {
                         platform,
                         membership.peers(),
                         lanes,
-                        new ErasureSteps(platform, membership, answerer),
+                        new ErasureSteps(platform, membership, answerer,
+ new ErasurePrice(platform, state, answerer, new PartCosts(platform, membership)),
+ new ErasureBookings(platform, Pace.stepMillis(state.record()))),
                         alerting.alerts(),
                         erasures,
                         membership.state().record().settings()),

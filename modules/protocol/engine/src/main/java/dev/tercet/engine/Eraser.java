@@ -31,22 +31,30 @@ record Eraser(
                     ErrorCode.BAD_REQUEST, "an erasure takes 1 to " + Privacy.MAX_NUMBERS + " numbers");
         }
         String salt;
-        int steps;
+        ErasureSteps.Timetable timetable;
         try {
             salt = list.salt();
-            steps = stepCount.of(numbers);
+            timetable = stepCount.of(numbers);
         } catch (TercetException e) {
             throw e.code().mayHaveLanded() ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }
-        // It is stamped only now, so one that has waited would take records that came after its resend.
-        peers.requireNotAbandoned(takenUpMillis);
+        int steps = timetable.steps();
         // Under a name, it can be tried again through a failover without being saved twice.
         String producer =
                 "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
         List<Erasure> erasures =
                 numbers.stream().map(number -> new Erasure(number, steps)).toList();
-        Privacy.Order order =
-                list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
+        Privacy.Order order;
+        try {
+            // It is stamped only now, so one that has waited would take records that came after its resend.
+            peers.requireNotAbandoned(takenUpMillis);
+            order = list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
+        } catch (TercetException e) {
+            if (!e.code().mayHaveLanded()) {
+                platform.scope().spawn("cancel a booking", () -> stepCount.cancel(timetable));
+            }
+            throw e;
+        }
         long savedMillis = platform.scheduler().monotonicMillis();
         try {
             peers.requireNotAbandoned(takenUpMillis);

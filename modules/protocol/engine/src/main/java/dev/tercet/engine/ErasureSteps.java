@@ -1,5 +1,10 @@
 package dev.tercet.engine;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import org.jspecify.annotations.Nullable;
+import dev.tercet.model.TercetException;
+import dev.tercet.engine.ErasureBookings.Booking;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
@@ -13,16 +18,24 @@ import dev.tercet.query.Answerer;
 import java.util.List;
 
 /**
- * Says how many steps an erasure takes. A hub may have grown behind a frozen T, and must not leave in one epoch. A
- * figure that is too low makes a step longer, and never an answer wrong.
+ * Says how many steps an erasure takes, by its {@linkplain ErasurePrice price} and the {@linkplain ErasureBookings room} that
+ * others leave it. A hub may have grown behind a frozen T, and must not leave in one epoch. A figure that is too low
+ * makes a step longer, and never an answer wrong.
  */
-record ErasureSteps(Platform platform, Membership membership, Answerer answerer) {
-    int of(List<Long> numbers) {
+record ErasureSteps(
+        Platform platform, Membership membership, Answerer answerer, ErasurePrice price, ErasureBookings bookings) {
+    private static final Logger LOG = LoggerFactory.getLogger(ErasureSteps.class);
+
+    /** @param booking null for an erasure that is too small to need one */
+    record Timetable(int steps, @Nullable Booking booking) {}
+
+    Timetable of(List<Long> numbers) {
         ForgettingTuning tuning = platform.tuning().forgetting();
         ClusterState state = membership.state();
-        long contacts = answerer.subscribers(numbers, Moment.LATEST).subscribers().stream()
-                .mapToLong(Answers.Subscriber::contacts)
-                .sum();
+        List<Answers.Subscriber> subscribers =
+                answerer.subscribers(numbers, Moment.LATEST).subscribers();
+        long contacts =
+                subscribers.stream().mapToLong(Answers.Subscriber::contacts).sum();
         long watermark = state.progress().watermark();
         long tallied = Math.max(watermark, new Frontier(state, membership.peers()).tallied());
         if (tallied - watermark > state.record().epochs(platform.tuning().deadlines().lateMillis)) {
@@ -31,7 +44,32 @@ record ErasureSteps(Platform platform, Membership membership, Answerer answerer)
         long steps = Math.max(
                 Math.ceilDiv(contacts, tuning.erasedPerStep),
                 Math.ceilDiv(bytesPerhapsAfter(tallied), tuning.uncountedBytesPerStep));
-        return Math.clamp(steps, 1, Erasure.MAX_STEPS);
+        double workMillis = price.millis(subscribers, contacts);
+        Booking booking = workMillis <= tuning.unbookedErasureMillis ? null : book(workMillis, tallied);
+        if (booking != null) {
+            steps = Math.max(steps, (long) Math.ceil((workMillis - tuning.erasureBurstMillis) / booking.stepMillis()));
+        }
+        return new Timetable(Math.clamp(steps, 1, Erasure.MAX_STEPS), booking);
+    }
+
+    /** For an erasure that was not saved. */
+    void cancel(Timetable timetable) {
+        try {
+            if (timetable.booking != null) {
+                bookings.cancel(timetable.booking);
+            }
+        } catch (TercetException e) {
+            LOG.debug("An erasure's booking stays until it ends: {}", e.getMessage());
+        }
+    }
+
+    /** Erasures go on while counting stands still, as batches do. */
+    private Booking book(double workMillis, long tallied) {
+        long now = membership.clock().nowMillis();
+        long counted = Math.max(
+                membership.state().record().settings().stampOf(tallied),
+                now - platform.tuning().deadlines().freshMillis);
+        return bookings.book(workMillis, counted, now);
     }
 
     /** While the lanes are far ahead of the tallies, nobody knows whose edges they hold. */

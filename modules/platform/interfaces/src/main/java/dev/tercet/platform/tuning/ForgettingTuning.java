@@ -2,8 +2,29 @@ package dev.tercet.platform.tuning;
 
 /** How fast expired and erased edges leave, how erasures are listed, and how their bytes leave the disks. */
 public final class ForgettingTuning extends DerivedSection {
-    /** An erasure takes a step for this many contacts. That is about a quarter of a second's work for one core. */
+    /** One erasure gets this much of each half second. That leaves room for ingest, and for a price that is too low. */
+    public final long erasureShareMillis = 100;
+
+    /** So many edges leave in that time if their far ends have no other contacts. No step has more. */
     public final int erasedPerStep = shrink(25_000, 4);
+
+    /** An erasure may run this far ahead of its share, so that an ordinary number leaves at once. */
+    public final long erasureBurstMillis = deadlines.lateMillis / 3;
+
+    /** One that costs no more than this needs no booking. Its calls to the registry take longer than its work. */
+    public final long unbookedErasureMillis = 10;
+
+    /** So few contacts cannot cost more than that, so their rows are not sampled. */
+    public final int unsampledContacts = shrink(100, 4);
+
+    /** Each contact is taken to have this many, if the sample fails. */
+    public final int assumedContacts = 100;
+
+    /** What an intersection takes to search a hub's row for a number, to read one, and to debit a triangle (journal/erasure-price.md). */
+    public final long searchNanos = 1_000;
+
+    public final long readNanos = 10;
+    public final long triangleNanos = 100;
 
     /** While counting stands still, it takes a step for this much of the lanes, which a small heap can remove at once. */
     public final long uncountedBytesPerStep = 4 << 20;
