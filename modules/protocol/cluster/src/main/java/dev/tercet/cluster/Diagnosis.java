@@ -91,7 +91,7 @@ public final class Diagnosis {
     /** An overload can make seals late too, but counting is then further behind than they are. */
     private boolean holdsT(LaneReport lane) {
         long sealedMillis = state.record().settings().stampOf(lane.sealed());
-        return clock.nowMillis() - sealedMillis > clusterTuning.stageBehindMillis
+        return clock.nowMillis() - sealedMillis > tuning.deadlines().lateMillis
                 && sealedMillis - state.watermarkMillis() <= clusterTuning.publishingGapMillis;
     }
 

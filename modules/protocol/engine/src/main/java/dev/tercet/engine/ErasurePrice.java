@@ -5,7 +5,7 @@ import dev.tercet.closing.PartCosts;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
-import dev.tercet.model.Edges;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.ForgettingTuning;
@@ -27,8 +27,8 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
     private static final int PLACES = 16;
     private static final int CONTACTS_AT_A_PLACE = 16;
 
-    /** Where some contacts of a subscriber are read. */
-    private record Place(Subscriber subscriber, long after) {}
+    /** @param rank about how many of the subscriber's contacts come before those that are read */
+    private record Place(Subscriber subscriber, long rank) {}
 
     /** @param contacts of all the subscribers, which may have gained some since these counts */
     double millis(List<Subscriber> subscribers, long contacts) {
@@ -59,7 +59,7 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
     /** The mean for one edge. */
     private double sampledNanos(List<Subscriber> subscribers, double assumedNanos) {
         long epoch = state.progress().watermark();
-        List<Place> places = places(subscribers, epoch);
+        List<Place> places = places(subscribers);
         List<List<Long>> found = new FanOut(platform).each(places, place -> contactsAt(place, epoch));
         Map<Long, Long> lengths =
                 answerer.contactCounts(found.stream().flatMap(List::stream).distinct().toList());
@@ -73,31 +73,37 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
                 .orElse(assumedNanos);
     }
 
-    /** Subscribers are drawn by their contacts. Rows are sorted, so each is read from a random number of the graph on. */
-    private List<Place> places(List<Subscriber> subscribers, long epoch) {
+    /** They are spread evenly over all the subscribers' contacts. */
+    private static List<Place> places(List<Subscriber> subscribers) {
         long all = subscribers.stream().mapToLong(Subscriber::contacts).sum();
-        Edges random = answerer.contacts().sample(epoch, PLACES * CONTACTS_AT_A_PLACE);
         List<Place> places = new ArrayList<>();
         long passed = 0;
         for (Subscriber subscriber : subscribers) {
-            passed += subscriber.contacts();
-            while (places.size() * all < passed * PLACES) {
-                int edge = places.size() * random.size() / PLACES;
-                long after = random.size() == 0 ? 0 : places.size() % 2 == 0 ? random.first(edge) : random.second(edge);
-                places.add(new Place(subscriber, after));
+            for (long rank; (rank = places.size() * all / PLACES - passed) < subscriber.contacts(); ) {
+                places.add(new Place(subscriber, rank));
             }
+            passed += subscriber.contacts();
         }
         return places;
     }
 
+    /** A row can be read only from a number on, so that is guessed from how far apart its first contacts are. */
     private List<Long> contactsAt(Place place, long epoch) {
-        long[] number = {place.subscriber.subscriber()};
-        Contacts.Contact[] contacts = answerer.contacts()
-                .of(number, epoch, epoch, place.after, CONTACTS_AT_A_PLACE)
-                .getFirst();
-        return contacts.length == 0 && place.after > 0
-                ? contactsAt(new Place(place.subscriber, 0), epoch)
-                : Arrays.stream(contacts).map(Contacts.Contact::number).toList();
+        List<Long> first = contactsAfter(place.subscriber, 0, epoch);
+        if (first.size() < CONTACTS_AT_A_PLACE) {
+            return first;
+        }
+        double guess = first.getFirst() + (double) place.rank * (first.getLast() - first.getFirst()) / first.size();
+        List<Long> there = contactsAfter(place.subscriber, Math.min((long) guess, Numbers.MAX), epoch);
+        return there.isEmpty() ? first : there;
+    }
+
+    private List<Long> contactsAfter(Subscriber subscriber, long after, long epoch) {
+        return Arrays.stream(answerer.contacts()
+                        .of(new long[] {subscriber.subscriber()}, epoch, epoch, after, CONTACTS_AT_A_PLACE)
+                        .getFirst())
+                .map(Contacts.Contact::number)
+                .toList();
     }
 
     /** The other numbers of the shorter row are searched for in the longer one, unless reading both is quicker. */

@@ -140,11 +140,19 @@ final class Pacer {
         if (holdsHorizon()) {
             return true;
         }
-        Sweep sweep = record.newestRules().retention().eras().getLast().sweep(settings);
+        RetentionPolicy policy = record.newestRulesIn(schedule).retention();
+        Sweep sweep = policy.eras().getLast().sweep(settings);
         return IntStream.range(0, state.site()).noneMatch(peers::isReachable)
                 && (surveyedRules != record.newestRules().number()
                         || nextHorizon() >= surveyedAt + surveyEpochs(sweep)
-                        || isLate() && nextHorizon() >= surveyedAt + record.epochs(tuning.lateSurveyMillis));
+                        || (isLate() || isDueForRetrial(policy))
+                                && nextHorizon() >= surveyedAt + record.epochs(tuning.lateSurveyMillis));
+    }
+
+    /** The surveys of a new pace thin out with its age. */
+    private boolean isDueForRetrial(RetentionPolicy policy) {
+        long from = policy.eras().getLast().sweptFrom();
+        return pacing.isOnTrial(policy, nextHorizon()) && nextHorizon() >= surveyedAt + (surveyedAt - from) / 2;
     }
 
     private boolean isLate() {
@@ -204,10 +212,12 @@ final class Pacer {
         if (slower != null) {
             return slower;
         }
-        if (era.pace() == null || pacing.isClearing(era, watermark) || freeSlots < SLOTS_TO_SPEED_UP) {
+        boolean isOnTrial = pacing.isOnTrial(policy, nextHorizon()) && !isLate();
+        if (era.pace() == null || (pacing.isClearing(era, watermark) && !isOnTrial) || freeSlots < SLOTS_TO_SPEED_UP) {
             return era.pace();
         }
-        Pace faster = pacing.forWindow(era.seconds(), dueUnder(Sweep.of(era.seconds(), settings)));
+        Backlog due = dueUnder(Sweep.of(era.seconds(), settings));
+        Pace faster = pacing.forWindow(era.seconds(), isOnTrial ? pacing.crowded(due, era, nextHorizon()) : due);
         return faster == null || 2L * faster.steps() * faster.laps() <= (long) sweep.steps() * sweep.laps()
                 ? faster
                 : era.pace();

@@ -15,6 +15,9 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
     /** A pace that no longer holds is slowed by at least this factor, because each change takes one of few eras. */
     private static final int SLOWING = 4;
 
+    /** A pace is undone early only if the faster one would bear this much more work, so that it does not go to and fro. */
+    private static final double TRIAL_MARGIN = 1.25;
+
     /** Null if the window's own timetable will do. */
     @Nullable
     Pace forWindow(long seconds, Backlog due) {
@@ -27,10 +30,14 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
     /** Whether T would take too long to cross so many epochs of an era, in which those edges fall due. */
     boolean isSlowToCross(Sweep sweep, long epochs, Backlog due) {
         long swept = Math.min(epochs, sweep.window() + sweep.period());
-        // A lull skips the steps between two that have edges.
-        long steps = Math.min(swept / sweep.stride(), 2 * due.edges());
-        double readingMillis = (double) due.entries() / tuning.sweptPerMilli * swept / sweep.period();
-        return steps * tuning.assumedStepMillis + readingMillis + due.workMillis() > tuning.crossingMillis;
+        long steps = swept / sweep.stride();
+        double readingMillis = (double) due.entries() / tuning.sweptPerMilli * sweep.stride() / sweep.period();
+        // A lull spares the rounds of the steps between two that have edges, but still tries each of them.
+        long taken = Math.min(steps, 2 * due.edges());
+        // All parts then read at once and never wait, and they may share a machine.
+        double triedMillis = tuning.assumedLullStepMillis + readingMillis * settings.parts();
+        double millis = taken * (tuning.assumedStepMillis + readingMillis) + (steps - taken) * triedMillis;
+        return millis + due.workMillis() > tuning.crossingMillis;
     }
 
     /** To clear an edge's age costs less than to remove it. */
@@ -66,6 +73,35 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
      * They fall due together, however slowly they came.
      */
     boolean hasInheritedEdges(RetentionPolicy policy, long watermark) {
+        return policy.eras().getLast().pace() == null && isNewWindow(policy, watermark);
+    }
+
+    /**
+     * Whether the last era has slowed a running window down, so lately that it may still be undone. Its edges may have
+     * been measured during a passing trouble, such as cold caches, and it would otherwise last for two of its periods.
+     */
+    boolean isOnTrial(RetentionPolicy policy, long epoch) {
+        List<Era> eras = policy.eras();
+        Era era = eras.getLast();
+        return era.pace() != null
+                && eras.size() > 1
+                && eras.get(eras.size() - 2).seconds() == era.seconds()
+                && !isNewWindow(policy, era.from())
+                && sweptShare(era, epoch) <= 0.5;
+    }
+
+    /** For an era {@linkplain #isOnTrial on trial}. The edges that are left lie in the cells that it has not visited. */
+    Backlog crowded(Backlog due, Era era, long epoch) {
+        double factor = TRIAL_MARGIN / (1 - sweptShare(era, epoch));
+        return new Backlog(
+                due.entries(), due.edges(), (long) (factor * due.inOneRow()), (long) (factor * due.workMillis()));
+    }
+
+    private double sweptShare(Era era, long epoch) {
+        return (double) Math.max(0, epoch - era.sweptFrom()) / era.sweep(settings).period();
+    }
+
+    private boolean isNewWindow(RetentionPolicy policy, long watermark) {
         List<Era> eras = policy.eras();
         int first = eras.size() - 1;
         while (first > 0 && eras.get(first - 1).seconds() == policy.seconds()) {
@@ -74,8 +110,7 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
         long secondsBefore = first == 0 ? 0 : eras.get(first - 1).seconds();
         long from = eras.get(first).from();
         Sweep usual = Sweep.of(policy.seconds(), settings);
-        return eras.getLast().pace() == null
-                && from > 0
+        return from > 0
                 && (secondsBefore == 0 || secondsBefore > policy.seconds())
                 && watermark <= from + usual.window() + usual.period();
     }

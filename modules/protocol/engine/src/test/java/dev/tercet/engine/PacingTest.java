@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.Sweep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.closing.AgeSurvey.Backlog;
@@ -54,6 +55,14 @@ class PacingTest {
         Era paced = new Era(10, 0, 0, new Pace(10, 4));
         assertThat(pacing.slowerThan(paced, new Backlog(0, 0, 500_000, 0))).isNull();
         assertThat(pacing.slowerThan(paced, new Backlog(0, 0, 600_000, 0))).isEqualTo(new Pace(10, 16));
+    }
+
+    @Test
+    void aLongStopIsSlowToCrossAlsoIfNothingFallsDue() {
+        Sweep week = Sweep.of(7 * 86_400, Settings.DEFAULT);
+        Backlog nothing = new Backlog(700_000, 0, 0, 0);
+        assertThat(pacing.isSlowToCross(week, Settings.DEFAULT.epochAt(3_600_000), nothing)).isFalse();
+        assertThat(pacing.isSlowToCross(week, Settings.DEFAULT.epochAt(3 * 86_400_000L), nothing)).isTrue();
     }
 
     @Test

@@ -70,6 +70,9 @@ public final class ForgettingTuning extends DerivedSection {
     /** What a step of the sweep is taken to cost in rounds and reports. It has taken this long on 0.7 of a core. */
     public final long assumedStepMillis = 100;
 
+    /** The same for a step that a lull only tries. It has taken half as long with two million edges. */
+    public final long assumedLullStepMillis = 1;
+
     /** After a long stop, T waits for a survey for up to this long, and a survey that failed is tried again as soon. */
     public final long pacerPollMillis = 500;
 
