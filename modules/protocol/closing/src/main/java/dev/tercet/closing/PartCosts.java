@@ -1,9 +1,7 @@
 package dev.tercet.closing;
 
-import java.util.function.ToDoubleFunction;
-import dev.tercet.platform.Rpc;
-import dev.tercet.closing.CountingCost.Measured;
 import dev.tercet.closing.AgeSurvey.Ask;
+import dev.tercet.closing.CountingCost.Measured;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.cluster.Hedge;
@@ -13,9 +11,11 @@ import dev.tercet.graph.AgeSample;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 
 /** Asks a part's replicas how many entries it has, and what its leaders have measured each to cost. */
 public final class PartCosts {
@@ -49,8 +49,8 @@ public final class PartCosts {
                 .toList();
         return new FanOut(platform)
                 .each(parts, part -> leastOf(part, CostKeeper.MEASURED, Measured::usualMillisPerEntry)).stream()
-                .flatMap(Optional::stream)
-                .reduce(0.0, Math::max);
+                        .flatMap(Optional::stream)
+                        .reduce(0.0, Math::max);
     }
 
     private long estimate(List<Part> parts) {
@@ -88,7 +88,12 @@ public final class PartCosts {
                 .filter(membership.peers()::isAlive)
                 .toList();
         return new FanOut(platform)
-                .each(nodes, node -> measuredAt(node, part, question).map(millisOf::applyAsDouble).orElse(0.0)).stream()
+                        .each(
+                                nodes,
+                                node -> measuredAt(node, part, question)
+                                        .map(millisOf::applyAsDouble)
+                                        .orElse(0.0))
+                        .stream()
                         .filter(millis -> millis > 0)
                         .min(Double::compare);
     }
@@ -96,7 +101,8 @@ public final class PartCosts {
     private <R> Optional<R> measuredAt(String node, Part part, Rpc<Part, R> question) {
         try {
             long timeoutMillis = platform.tuning().deadlines().nodeSilenceMillis;
-            return Optional.of(platform.scheduler().await(membership.crossSite().call(node, question, part, timeoutMillis)));
+            return Optional.of(
+                    platform.scheduler().await(membership.crossSite().call(node, question, part, timeoutMillis)));
         } catch (TercetException unknown) {
             return Optional.empty();
         }

@@ -5,6 +5,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.ClusterTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -16,7 +17,7 @@ public final class Diagnosis {
         /** A site that is not retired is out of reach. */
         SITE,
         /**
-         * A lane has no leader, T waits for one that has stopped sealing, a part or a duty has no replicas that are ready
+         * A lane has no leader, T waits for one of another site that has stopped sealing, a part or a duty has no replicas that are ready
          * at T, or nobody can publish T.
          */
         ROLE,
@@ -51,7 +52,9 @@ public final class Diagnosis {
         }
         long gapEpochs = Math.abs(new Frontier(state, peers).counted(tuning.deadlines().lateMillis)
                 - state.progress().watermark());
-        return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis) || lacksALane()
+        return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis)
+                        || hasLeaderlessLane()
+                        || waitsForAnotherSitesLane()
                 ? Kind.ROLE
                 : Kind.SLOW;
     }
@@ -78,21 +81,33 @@ public final class Diagnosis {
         return blockers().stuckLanes();
     }
 
-    private boolean lacksALane() {
+    private boolean hasLeaderlessLane() {
         int lanesPerSite = state.record().settings().lanesPerSite();
         return IntStream.range(0, state.record().sites())
                 .anyMatch(site -> IntStream.range(0, lanesPerSite)
-                        .anyMatch(index -> peers.laneLeader(site, index).isEmpty()
-                                || peers.lane(site, index)
-                                        .filter(lane -> holdsT(lane.report()))
-                                        .isPresent()));
+                        .anyMatch(index -> peers.laneLeader(site, index).isEmpty()));
     }
 
-    /** An overload can make seals late too, but counting is then further behind than they are. */
-    private boolean holdsT(LaneReport lane) {
-        long sealedMillis = state.record().settings().stampOf(lane.sealed());
-        return clock.nowMillis() - sealedMillis > tuning.deadlines().lateMillis
-                && sealedMillis - state.watermarkMillis() <= clusterTuning.publishingGapMillis;
+    /**
+     * An overload can make seals late too, but counting is then further behind than they are. And if this site's own are
+     * late, it may be the one that sends more than its links carry.
+     */
+    private boolean waitsForAnotherSitesLane() {
+        long dueMillis = clock.nowMillis() - tuning.deadlines().lateMillis;
+        long awaitedMillis = Math.min(dueMillis, state.watermarkMillis() + clusterTuning.publishingGapMillis);
+        return sealedMillis(state.site()) >= dueMillis
+                && IntStream.range(0, state.record().sites()).anyMatch(site -> sealedMillis(site) < awaitedMillis);
+    }
+
+    /** The stamp through which all lanes of the site are sealed. */
+    private long sealedMillis(int site) {
+        return IntStream.range(0, state.record().settings().lanesPerSite())
+                .mapToObj(index -> peers.lane(site, index))
+                .flatMap(Optional::stream)
+                .mapToLong(
+                        lane -> state.record().settings().stampOf(lane.report().sealed()))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private Blockers blockers() {

@@ -1,17 +1,17 @@
 package dev.tercet.cluster;
 
-import java.util.function.IntPredicate;
-import java.util.HashSet;
-import java.util.Set;
 import dev.tercet.api.Status.Cause;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;

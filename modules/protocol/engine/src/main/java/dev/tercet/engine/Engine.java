@@ -1,6 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.closing.PartCosts;
 import dev.tercet.alerts.Alerting;
 import dev.tercet.alerts.Poster;
 import dev.tercet.api.Alerts;
@@ -9,6 +8,7 @@ import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.closing.AgeSurvey;
 import dev.tercet.closing.Graphs;
+import dev.tercet.closing.PartCosts;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Feeds;
@@ -118,9 +118,12 @@ public final class Engine {
                         platform,
                         membership.peers(),
                         lanes,
-                        new ErasureSteps(platform, membership, answerer,
- new ErasurePrice(platform, state, answerer, new PartCosts(platform, membership)),
- new ErasureBookings(platform, Pace.stepMillis(state.record()))),
+                        new ErasureSteps(
+                                platform,
+                                membership,
+                                answerer,
+                                new ErasurePrice(platform, state, answerer, new PartCosts(platform, membership)),
+                                new ErasureBookings(platform, Pace.stepMillis(state.record()))),
                         alerting.alerts(),
                         erasures,
                         membership.state().record().settings()),

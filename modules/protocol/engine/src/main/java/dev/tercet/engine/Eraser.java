@@ -48,7 +48,8 @@ record Eraser(
         try {
             // It is stamped only now, so one that has waited would take records that came after its resend.
             peers.requireNotAbandoned(takenUpMillis);
-            order = list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
+            order = list.orderOf(
+                    salt, erasures, lanes.erase(producer, 0, erasures).stamp());
         } catch (TercetException e) {
             if (!e.code().mayHaveLanded()) {
                 platform.scope().spawn("cancel a booking", () -> stepCount.cancel(timetable));

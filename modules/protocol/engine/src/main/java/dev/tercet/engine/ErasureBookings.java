@@ -69,7 +69,7 @@ final class ErasureBookings {
     private Booking beside(List<Booking> others, double workMillis, long now) {
         double taken = others.stream().mapToDouble(Booking::stepMillis).sum();
         double offered = tuning.erasureShareMillis - taken / 2;
-        double steps = Math.ceil(workMillis / offered);
+        long steps = (long) Math.ceil(workMillis / offered);
         boolean crawls = offered * MOST_STRETCH < tuning.erasureShareMillis || steps > Erasure.MAX_STEPS;
         if (!others.isEmpty() && crawls && steps > FEW_STEPS) {
             long first = others.stream().mapToLong(Booking::until).min().orElseThrow();
@@ -78,6 +78,6 @@ final class ErasureBookings {
                     "earlier erasures are still being carried out, and the first ends in about "
                             + Math.max(1, (first - now) / 1_000) + " s; send this one again then");
         }
-        return new Booking(now + (long) Math.min(steps, Erasure.MAX_STEPS) * beatMillis, Math.min(workMillis, offered));
+        return new Booking(now + Math.min(steps, Erasure.MAX_STEPS) * beatMillis, Math.min(workMillis, offered));
     }
 }

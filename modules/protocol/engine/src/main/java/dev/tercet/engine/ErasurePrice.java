@@ -37,12 +37,15 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
         if (contacts <= tuning.unsampledContacts) {
             return contacts * plainMillis;
         }
-        long longest = subscribers.stream().mapToLong(Subscriber::contacts).max().orElse(0);
-        double assumedNanos = intersectionNanos(Math.max(longest, contacts / subscribers.size()), tuning.assumedContacts);
+        long longest =
+                subscribers.stream().mapToLong(Subscriber::contacts).max().orElse(0);
+        double assumedNanos =
+                intersectionNanos(Math.max(longest, contacts / subscribers.size()), tuning.assumedContacts);
         CompletableFuture<Double> measured = platform.scope().async(costs::usualMillisPerEntry);
         double nanos = awaitOr(platform.scope().async(() -> sampledNanos(subscribers, assumedNanos)), assumedNanos);
         long triangles = subscribers.stream().mapToLong(Subscriber::triangles).sum();
-        double entriesMillis = 2 * awaitOr(measured, 0) / state.record().layout().parts();
+        double entriesMillis =
+                2 * awaitOr(measured, 0) / state.record().layout().parts();
         return contacts * Math.max(plainMillis, entriesMillis)
                 + (contacts * nanos + (double) triangles * tuning.triangleNanos) / 1e6 / machines();
     }
@@ -61,12 +64,12 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
         long epoch = state.progress().watermark();
         List<Place> places = places(subscribers);
         List<List<Long>> found = new FanOut(platform).each(places, place -> contactsAt(place, epoch));
-        Map<Long, Long> lengths =
-                answerer.contactCounts(found.stream().flatMap(List::stream).distinct().toList());
+        Map<Long, Long> lengths = answerer.contactCounts(
+                found.stream().flatMap(List::stream).distinct().toList());
         return IntStream.range(0, places.size())
                 .mapToDouble(i -> found.get(i).stream()
-                        .mapToDouble(contact ->
-                                intersectionNanos(places.get(i).subscriber.contacts(), lengths.getOrDefault(contact, 0L)))
+                        .mapToDouble(contact -> intersectionNanos(
+                                places.get(i).subscriber.contacts(), lengths.getOrDefault(contact, 0L)))
                         .average()
                         .orElse(assumedNanos))
                 .average()

@@ -1,21 +1,21 @@
 package dev.tercet.engine;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.jspecify.annotations.Nullable;
-import dev.tercet.model.TercetException;
-import dev.tercet.engine.ErasureBookings.Booking;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Membership;
+import dev.tercet.engine.ErasureBookings.Booking;
 import dev.tercet.model.Erasure;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.ForgettingTuning;
 import dev.tercet.query.Answerer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Says how many steps an erasure takes, by its {@linkplain ErasurePrice price} and the {@linkplain ErasureBookings room} that

@@ -98,7 +98,8 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
     }
 
     private double sweptShare(Era era, long epoch) {
-        return (double) Math.max(0, epoch - era.sweptFrom()) / era.sweep(settings).period();
+        return (double) Math.max(0, epoch - era.sweptFrom())
+                / era.sweep(settings).period();
     }
 
     private boolean isNewWindow(RetentionPolicy policy, long watermark) {

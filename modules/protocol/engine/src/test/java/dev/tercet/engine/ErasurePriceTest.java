@@ -71,18 +71,23 @@ class ErasurePriceTest {
         long oldestMillis = 0;
         for (int hub = 0; hub < hubs; ) {
             try {
-                lastStamp = Math.max(lastStamp, erase("abc".charAt(hub % 3) + "-1", HUB + hub).end());
+                lastStamp = Math.max(
+                        lastStamp,
+                        erase("abc".charAt(hub % 3) + "-1", HUB + hub).end());
                 hub++;
             } catch (TercetException refusal) {
                 if (refusals.isEmpty()) {
                     assertThat(erase("b-1", HUB + hubs).done()).isNull();
                 }
                 refusals.add(refusal.code());
-                oldestMillis = Math.max(oldestMillis, oldestTUntil(cluster.status().watermark() + 1_000));
+                oldestMillis =
+                        Math.max(oldestMillis, oldestTUntil(cluster.status().watermark() + 1_000));
             }
         }
 
-        assertThat(Math.max(oldestMillis, oldestTUntil(lastStamp))).as("the age of T").isLessThan(8_000);
+        assertThat(Math.max(oldestMillis, oldestTUntil(lastStamp)))
+                .as("the age of T")
+                .isLessThan(8_000);
         assertThat(refusals).isNotEmpty().containsOnly(ErrorCode.FALLING_BEHIND);
         assertThat(edges()).isZero();
     }
@@ -124,6 +129,7 @@ class ErasurePriceTest {
     }
 
     private long edges() {
-        return cluster.call("a-1", engine -> engine.answers().count(Moment.LATEST)).edges();
+        return cluster.call("a-1", engine -> engine.answers().count(Moment.LATEST))
+                .edges();
     }
 }

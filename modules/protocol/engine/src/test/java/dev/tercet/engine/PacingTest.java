@@ -1,12 +1,12 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.Sweep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.closing.AgeSurvey.Backlog;
 import dev.tercet.model.RetentionPolicy.Era;
 import dev.tercet.model.RetentionPolicy.Pace;
 import dev.tercet.model.Settings;
+import dev.tercet.model.Sweep;
 import dev.tercet.platform.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 
@@ -61,8 +61,10 @@ class PacingTest {
     void aLongStopIsSlowToCrossAlsoIfNothingFallsDue() {
         Sweep week = Sweep.of(7 * 86_400, Settings.DEFAULT);
         Backlog nothing = new Backlog(700_000, 0, 0, 0);
-        assertThat(pacing.isSlowToCross(week, Settings.DEFAULT.epochAt(3_600_000), nothing)).isFalse();
-        assertThat(pacing.isSlowToCross(week, Settings.DEFAULT.epochAt(3 * 86_400_000L), nothing)).isTrue();
+        assertThat(pacing.isSlowToCross(week, Settings.DEFAULT.epochAt(3_600_000), nothing))
+                .isFalse();
+        assertThat(pacing.isSlowToCross(week, Settings.DEFAULT.epochAt(3 * 86_400_000L), nothing))
+                .isTrue();
     }
 
     @Test

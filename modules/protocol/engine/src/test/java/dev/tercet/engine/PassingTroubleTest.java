@@ -57,7 +57,8 @@ class PassingTroubleTest {
 
     private void save(int batches, int edges) {
         for (int batch = 0; batch < batches; batch++) {
-            Edges records = Edges.wrap(random.longs(2L * edges, FIRST, 2 * FIRST).toArray());
+            Edges records =
+                    Edges.wrap(random.longs(2L * edges, FIRST, 2 * FIRST).toArray());
             cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
             cluster.world.runFor(1_000);
         }

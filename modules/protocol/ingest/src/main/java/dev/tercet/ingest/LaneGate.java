@@ -256,7 +256,9 @@ final class LaneGate {
         long nowMillis = scheduler.monotonicMillis();
         return controller.hasAllowance()
                 ? allowance.hasTokens(nowMillis)
-                : (controller.doubtsAnOutage() || isStuck) && !wasOverloaded && nowMillis - stampedMillis >= tuning.periodMillis;
+                : (controller.doubtsAnOutage() || isStuck)
+                        && !wasOverloaded
+                        && nowMillis - stampedMillis >= tuning.periodMillis;
     }
 
     /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */

@@ -43,7 +43,9 @@ class SlowSiteTest {
         Cluster.Node node = cluster.nodes.get("a-1");
         Membership membership = node.membership();
         assertThat(cluster.world.machine("a-1").call(node.lanes()::shortages)).isEmpty();
-        assertThat(cluster.world.machine("a-1").call(() -> membership.diagnosis().causes(cluster.world.topology())))
+        assertThat(cluster.world
+                        .machine("a-1")
+                        .call(() -> membership.diagnosis().causes(cluster.world.topology())))
                 .filteredOn(cause -> cause.kind().equals("link"))
                 .extracting(Status.Cause::name)
                 .containsExactly("a-c", "b-c");
