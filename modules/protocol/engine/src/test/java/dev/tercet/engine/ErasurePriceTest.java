@@ -62,7 +62,7 @@ class ErasurePriceTest {
         int hubs = 12;
         for (int hub = 0; hub < hubs; hub++) {
             for (int batch = 0; batch < 6; batch++) {
-                saveStar(HUB + hub, CONTACTS + 10_000L * hub + 500 * batch, 500);
+                saveStar(HUB + hub, CONTACTS + 10_000L * hub + 500L * batch, 500);
             }
         }
         saveStar(HUB + hubs, 2 * CONTACTS, 120);
