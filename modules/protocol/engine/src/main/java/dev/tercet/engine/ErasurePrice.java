@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -30,19 +31,24 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
     /** @param rank about how many of the subscriber's contacts come before those that are read */
     private record Place(Subscriber subscriber, long rank) {}
 
-    /** @param contacts of all the subscribers, which may have gained some since these counts */
-    double millis(List<Subscriber> subscribers, long contacts) {
+    static long contactsOf(List<Subscriber> subscribers) {
+        return subscribers.stream().mapToLong(Subscriber::contacts).sum();
+    }
+
+    /** @param epoch of the subscribers' counts */
+    double millis(List<Subscriber> subscribers, long epoch) {
         ForgettingTuning tuning = platform.tuning().forgetting();
+        long contacts = contactsOf(subscribers);
         double plainMillis = (double) tuning.erasureShareMillis / tuning.erasedPerStep;
         if (contacts <= tuning.unsampledContacts) {
             return contacts * plainMillis;
         }
         long longest =
-                subscribers.stream().mapToLong(Subscriber::contacts).max().orElse(0);
-        double assumedNanos =
-                intersectionNanos(Math.max(longest, contacts / subscribers.size()), tuning.assumedContacts);
+                subscribers.stream().mapToLong(Subscriber::contacts).max().orElseThrow();
+        double assumedNanos = intersectionNanos(longest, tuning.assumedContacts);
         CompletableFuture<Double> measured = platform.scope().async(costs::usualMillisPerEntry);
-        double nanos = awaitOr(platform.scope().async(() -> sampledNanos(subscribers, assumedNanos)), assumedNanos);
+        double nanos =
+                awaitOr(platform.scope().async(() -> sampledNanos(subscribers, epoch, assumedNanos)), assumedNanos);
         long triangles = subscribers.stream().mapToLong(Subscriber::triangles).sum();
         double entriesMillis =
                 2 * awaitOr(measured, 0) / state.record().layout().parts();
@@ -60,12 +66,12 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
     }
 
     /** The mean for one edge. */
-    private double sampledNanos(List<Subscriber> subscribers, double assumedNanos) {
-        long epoch = state.progress().watermark();
+    private double sampledNanos(List<Subscriber> subscribers, long epoch, double assumedNanos) {
         List<Place> places = places(subscribers);
         List<List<Long>> found = new FanOut(platform).each(places, place -> contactsAt(place, epoch));
-        Map<Long, Long> lengths = answerer.contactCounts(
-                found.stream().flatMap(List::stream).distinct().toList());
+        List<Long> sample = found.stream().flatMap(List::stream).distinct().toList();
+        Map<Long, Long> lengths = answerer.subscribersAt(sample, epoch).stream()
+                .collect(Collectors.toMap(Subscriber::subscriber, Subscriber::contacts));
         return IntStream.range(0, places.size())
                 .mapToDouble(i -> found.get(i).stream()
                         .mapToDouble(contact -> intersectionNanos(
@@ -78,7 +84,7 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
 
     /** They are spread evenly over all the subscribers' contacts. */
     private static List<Place> places(List<Subscriber> subscribers) {
-        long all = subscribers.stream().mapToLong(Subscriber::contacts).sum();
+        long all = contactsOf(subscribers);
         List<Place> places = new ArrayList<>();
         long passed = 0;
         for (Subscriber subscriber : subscribers) {

@@ -34,17 +34,16 @@ record ErasureSteps(
         ClusterState state = membership.state();
         List<Answers.Subscriber> subscribers =
                 answerer.subscribers(numbers, Moment.LATEST).subscribers();
-        long contacts =
-                subscribers.stream().mapToLong(Answers.Subscriber::contacts).sum();
-        long watermark = state.progress().watermark();
-        long tallied = Math.max(watermark, new Frontier(state, membership.peers()).tallied());
-        if (tallied - watermark > state.record().epochs(platform.tuning().deadlines().lateMillis)) {
-            contacts = Math.max(contacts, answerer.contactsAt(numbers, tallied));
+        long epoch = state.progress().watermark();
+        long tallied = Math.max(epoch, new Frontier(state, membership.peers()).tallied());
+        if (tallied - epoch > state.record().epochs(platform.tuning().deadlines().lateMillis)) {
+            epoch = tallied;
+            subscribers = answerer.subscribersAt(numbers, epoch);
         }
         long steps = Math.max(
-                Math.ceilDiv(contacts, tuning.erasedPerStep),
+                Math.ceilDiv(ErasurePrice.contactsOf(subscribers), tuning.erasedPerStep),
                 Math.ceilDiv(bytesPerhapsAfter(tallied), tuning.uncountedBytesPerStep));
-        double workMillis = price.millis(subscribers, contacts);
+        double workMillis = price.millis(subscribers, epoch);
         Booking booking = workMillis <= tuning.unbookedErasureMillis ? null : book(workMillis, tallied);
         if (booking != null) {
             steps = Math.max(steps, (long) Math.ceil((workMillis - tuning.erasureBurstMillis) / booking.stepMillis()));

@@ -121,15 +121,21 @@ public final class Answerer implements Answers {
                 .toList();
     }
 
-    /** How many contacts some distinct numbers have in all, at an epoch that may be after T. No client may be shown it. */
-    public long contactsAt(List<Long> numbers, long epoch) {
-        return numbers.stream()
-                .collect(Collectors.groupingBy(state.homes()::of, TreeMap::new, Collectors.toList()))
-                .values()
+    /** The counts of some distinct numbers, in no order, at an epoch that may be after T. No client may be shown them. */
+    public List<Subscriber> subscribersAt(List<Long> numbers, long epoch) {
+        Map<Integer, List<Long>> byRegion =
+                numbers.stream().collect(Collectors.groupingBy(state.homes()::of, TreeMap::new, Collectors.toList()));
+        return fanOut
+                .each(byRegion.values(), some -> {
+                    List<Counts> counts =
+                            duties.subscribers(Epochs.all(List.of(epoch)), some).getFirst();
+                    return IntStream.range(0, some.size())
+                            .mapToObj(i -> row(some.get(i), counts.get(i)))
+                            .toList();
+                })
                 .stream()
-                .flatMap(ofRegion -> duties.subscribers(Epochs.all(List.of(epoch)), ofRegion).getFirst().stream())
-                .mapToLong(Counts::edges)
-                .sum();
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Like {@link #subscribers}, without the limits that clients have. One call reads the tallies' history only once. */
