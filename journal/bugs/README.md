@@ -194,6 +194,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Admission, overload and expiry
 
+- [One site with narrow links stopped ingest at every site](narrow-site-stopped-ingest-everywhere.md)
+- [Erasing one hub, or a list of numbers, made T minutes old](erasures-had-no-price.md)
+- [T crawled over a long stop in which no edge fell due](lull-was-taken-for-free.md)
+- [A passing trouble slowed expiry for days](passing-trouble-slowed-expiry-for-days.md)
 - [A paused node's old erasure took later records](abandoned-erasure-took-later-records.md)
 - [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md)
 - [Encoding the largest batches ran a node out of a small heap](encoding-filled-the-heap.md)
