@@ -21,12 +21,25 @@
 
 **Cost.** A few bytes in each message of a lane's feed.
 
-**Still open.** If a lost epoch had batches, and one duty has counted it while another has not, the command must still refuse. Accepting that would take either the batch itself, or a way to take epochs back out of change logs and tallies, which are permanent records.
-The lulls are only in memory, so they do not help after all nodes have restarted.
+**The lulls were lost with a restart.** They were only in memory, and what loses three disks often restarts every node. Each node now appends them to `files/lulls` as it hears of them, and syncs that at most every 650 ms (`feed.SavedLulls`).
+Nothing waits for the write, so a loss of power can still take the last ones. It costs one small write for each empty epoch of a lane. The bookmark could have carried them, but it is up to a second late, and that second is the one in dispute.
+
+**Intact epochs were withheld.** A replay that met a lost record dropped all that it had read before it. A duty that was behind thus never got epochs that others had counted, and the command refused although they were on disk.
+The lane now serves what is whole before the lost record. A reader also no longer fails for a lost record that its search only passes, if an intact one soon after shows that it is too early to matter.
+
+**Still open.** If a lost epoch had batches, and one duty has counted it while another has not, the command must still refuse. These ways out were weighed, from the code, and none was built.
+
+| Option | What stands in the way |
+|---|---|
+| Take every duty back to the last epoch that all have counted | It is the design to try. Shard files, layers and tally snapshots are written at a replica's newest epoch, and not at T, so each needs a rewrite and not only a cut of its log. A disk that returns later must do the same, which takes a new format. |
+| Put the epoch together from the gateways' buffers | They hold only their own sites' classes, and only until a restart. |
+| Work the batches out from the change logs of those who counted them | A duty's parts stop at different epochs, and the credits of one depend on edges that only another had. |
+
+No option helps if a duty has lost epochs that T has passed. Answers then included edges that exist nowhere, so no state is true to them.
 
 **Tests.** In `LostLaneEndTest`, `statusNamesTheNodesAndAcceptingTheLossEndsTheWait` is unchanged. Whether it meets the bug depends on timing, and with today's it does not.
-So `epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere` keeps one duty behind on purpose, and fails without the fix. `aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp` is expected to fail,
-and so is `emptyEpochsCanBeGivenUpAfterEveryNodeHasRestarted`. `LostLaneRecordsTest.anErasureThatIsGivenUpIsNotListedAsDone` once met that second case by chance, and now stops counting before the ledger begins that it loses.
+So `epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere` keeps one duty behind on purpose, and fails without the fix. `aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp` is expected to fail.
+`emptyEpochsCanBeGivenUpAfterEveryNodeHasRestarted` holds the saved lulls, and `ReplicatedLogTest.aLostRecordKeepsNoReaderFromTheRecordsBeforeOrAfterIt` the readers. `LostLaneRecordsTest.anErasureThatIsGivenUpIsNotListedAsDone` once met that second case by chance, and now stops counting before the ledger begins that it loses.
 
 The scene of a lost site and, 5 s later, one more lost disk ended in this wait in one of two runs. That disk had held the lane's third copy, and status named `accept-loss`, which the run did not try.
 

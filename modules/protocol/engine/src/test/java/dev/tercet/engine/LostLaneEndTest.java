@@ -94,23 +94,18 @@ class LostLaneEndTest {
         cluster.awaitWhole();
     }
 
-    /** Which epochs were empty is known only in memory. */
     @Test
-    @KnownBug(page = "loss-that-cannot-be-accepted", failsWith = "have been counted elsewhere")
     void emptyEpochsCanBeGivenUpAfterEveryNodeHasRestarted() {
         loseTheEndWhileSiteBIsDown(() -> {});
         world.machines().forEach(Machine::kill);
         cluster.startAll();
         world.runFor(20_000);
 
-        Throwable refusal = catchThrowable(this::acceptEveryLoss);
+        acceptEveryLoss();
 
-        // Nothing ends the bug, but the frozen T is still answered, with every edge.
         assertThat(cluster.call("b-1", engine -> engine.answers().count(Moment.LATEST))
                         .edges())
-                .as("the edges at the frozen T")
                 .isEqualTo(cluster.edges());
-        assertThat(refusal).isNull();
         cluster.awaitWhole();
         cluster.assertGraphsHoldEveryEdge();
     }

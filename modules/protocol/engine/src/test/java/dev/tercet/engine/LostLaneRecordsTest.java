@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -277,7 +276,7 @@ class LostLaneRecordsTest {
         }
     }
 
-    /** Both batches are sent at once, so neither copy says that the first was confirmed. */
+    /** The second batch is sent while the first is on its way, so no copy says that the first was confirmed. */
     @Test
     void aBatchThatIsDamagedEverywhereIsMissedAndTheNextOneIsKept() {
         try (Cluster cluster = started(5, 1)) {
@@ -290,17 +289,19 @@ class LostLaneRecordsTest {
                     "p",
                     1,
                     Edges.wrap(new Random(1).longs(600, 1_000_000, 1_800_000).toArray()));
-            List<CompletableFuture<Long>> stamps = Stream.of(large, batch(2))
-                    .map(batch -> leader.start(() -> ingest.save(batch).stamp()))
-                    .toList();
-            stamps.forEach(cluster.world::await);
+            long stored = holders.getFirst().ledgerBytes();
+            CompletableFuture<Long> stamp =
+                    leader.start(() -> ingest.save(large).stamp());
+            assertThat(cluster.world.runUntil(() -> holders.getFirst().ledgerBytes() > stored + 500, 1_000))
+                    .isTrue();
+            save(cluster, 2);
             cluster.world.machines().forEach(Machine::kill);
             holders.forEach(holder -> holder.disk().damageLedgerEntriesOver(500));
             cluster.world.heal();
             cluster.startAll();
 
             Operations.LostStamps lost = awaitAndAcceptLoss(cluster);
-            assertThat(stamps.getFirst().join()).isGreaterThan(lost.after()).isLessThanOrEqualTo(lost.through());
+            assertThat(stamp.join()).isGreaterThan(lost.after()).isLessThanOrEqualTo(lost.through());
             cluster.awaitWhole();
             assertThat(edges(cluster)).isOne();
         }

@@ -34,7 +34,7 @@ public final class Feeds {
     private final Bulk bulk;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
     private final Map<FeedId, Long> passedThrough = new ConcurrentHashMap<>();
-    private final Map<FeedId, Lulls> lulls = new ConcurrentHashMap<>();
+    private final SavedLulls lulls;
     private final Queue<Merge> laneMerges = new ConcurrentLinkedQueue<>();
     private long mergedThrough;
     private References references = (chunk, _) -> chunk;
@@ -42,7 +42,13 @@ public final class Feeds {
         throw notHere(lane);
     };
 
+    /** It keeps the lanes' lulls only in memory. */
     public Feeds(Platform platform, Membership membership) {
+        this(platform, membership, new SavedLulls(platform));
+    }
+
+    public Feeds(Platform platform, Membership membership, SavedLulls lulls) {
+        this.lulls = lulls;
         this.platform = platform;
         this.state = membership.state();
         this.peers = membership.peers();
@@ -56,7 +62,7 @@ public final class Feeds {
         network.serveStream(
                 Pull.WITH_LULLS,
                 (pull, out) ->
-                        serve(pull, piece -> out.accept(lullsOf(pull.feed()).passOnWith(piece))));
+                        serve(pull, piece -> out.accept(lulls.of(pull.feed()).passOnWith(piece))));
     }
 
     private void serve(Pull pull, Consumer<Chunk> out) {
@@ -79,7 +85,7 @@ public final class Feeds {
                 throw notHere(feed);
             }
             Chunk chunk = source.read(after, tags, referencesFor);
-            lullsOf(feed).note(chunk.through(), source.emptyEpochs(chunk.through()));
+            lulls.of(feed).note(chunk.through(), source.emptyEpochs(chunk.through()));
             return chunk;
         };
         sources.put(feed, whileOpen);
@@ -116,13 +122,9 @@ public final class Feeds {
                 .reduce(mergedThrough, Math::max);
     }
 
-    /** The latest of which this process has heard. */
+    /** The latest of which this node has heard. */
     public List<Lull> lulls(FeedId lane) {
-        return lullsOf(lane).all();
-    }
-
-    private Lulls lullsOf(FeedId feed) {
-        return lulls.computeIfAbsent(feed, _ -> new Lulls());
+        return lulls.of(lane).all();
     }
 
     /** Empties every buffer of the lane on this node, and begins {@link #passedThrough} anew. */
@@ -180,7 +182,7 @@ public final class Feeds {
             return new LocalStream(pull);
         }
         return pull.feed().kind() == FeedId.Kind.LANE && state.record().format() >= Pull.FORMAT_WITH_LULLS
-                ? lullsOf(pull.feed()).learnFrom(network.open(node, Pull.WITH_LULLS, pull))
+                ? lulls.of(pull.feed()).learnFrom(network.open(node, Pull.WITH_LULLS, pull))
                 : network.open(node, Pull.RPC, pull);
     }
 

@@ -18,6 +18,11 @@ public final class Lulls {
     private static final int KEPT = 64;
 
     private final Deque<Lull> latest = new ArrayDeque<>();
+    private final Runnable onNews;
+
+    Lulls(Runnable onNews) {
+        this.onNews = onNews;
+    }
 
     void note(long through, long emptyEpochs) {
         Lull last = latest.peekLast();
@@ -31,10 +36,19 @@ public final class Lulls {
             latest.removeFirst();
         }
         latest.addLast(new Lull(after, through));
+        onNews.run();
     }
 
     List<Lull> all() {
         return List.copyOf(latest);
+    }
+
+    /** Those that end after the epoch, oldest first. */
+    List<Lull> after(long epoch) {
+        return latest.reversed().stream()
+                .takeWhile(lull -> lull.through() > epoch)
+                .toList()
+                .reversed();
     }
 
     Piece passOnWith(Chunk chunk) {

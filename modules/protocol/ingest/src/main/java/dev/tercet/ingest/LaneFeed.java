@@ -134,16 +134,10 @@ final class LaneFeed implements FeedSource {
         try {
             fill(replay);
         } catch (TercetException unreadable) {
-            if (unreadable.code() == ErrorCode.NOT_FOUND) {
-                missing = new Missing(
-                        after,
-                        replay.reader.segmentMark() + 1,
-                        replay.reader.segmentNumber(),
-                        replay.reader.nodes(),
-                        scheduler.monotonicMillis());
+            // What is whole before a lost record is served, so that every duty gets as far as any other can have.
+            if (unreadable.code() != ErrorCode.NOT_FOUND || replay.epochs.sealed() == after) {
+                throw refusal(after, replay.reader, unreadable);
             }
-            // TRIMMED may only mean that this replay is out of date. The next call finds out if the epochs are gone.
-            throw new TercetException(ErrorCode.NOT_READY, unreadable.getMessage());
         }
         if (missing != null && missing.after == after) {
             missing = null;
@@ -155,6 +149,19 @@ final class LaneFeed implements FeedSource {
             replays.removeLast();
         }
         return chunk;
+    }
+
+    private TercetException refusal(long after, LogReader reader, TercetException unreadable) {
+        if (unreadable.code() == ErrorCode.NOT_FOUND) {
+            missing = new Missing(
+                    after,
+                    reader.segmentMark() + 1,
+                    reader.segmentNumber(),
+                    reader.nodes(),
+                    scheduler.monotonicMillis());
+        }
+        // TRIMMED may only mean that this replay is out of date. The next call finds out if the epochs are gone.
+        return new TercetException(ErrorCode.NOT_READY, unreadable.getMessage());
     }
 
     private void fill(Replay replay) {

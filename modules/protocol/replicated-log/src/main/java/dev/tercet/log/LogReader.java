@@ -26,6 +26,8 @@ public final class LogReader {
     private @Nullable SegmentReader reader;
     private long number;
     private long entryId;
+    /** Whether it has passed the entries before its first mark. */
+    private boolean hasArrived;
 
     /**
      * @param open the last segment, as far as it may be read
@@ -71,7 +73,7 @@ public final class LogReader {
                 if (entryId == 0) {
                     entryId = fromMark > catalog.trimmed().mark() ? reader.seek(fromMark, segment.last()) : 1;
                 }
-                entry = reader.read(entryId, segment.last());
+                entry = readPastUnwantedLosses(reader, segment);
             } catch (TercetException failed) {
                 if (catalog.lists(segment.ledger())) {
                     throw failed;
@@ -86,6 +88,7 @@ public final class LogReader {
             if (entry.part() != parts.size() || (!parts.isEmpty() && !entry.follows(parts.getLast()))) {
                 parts.clear();
             }
+            hasArrived |= entry.mark() >= fromMark;
             if (entry.part() == parts.size() && entry.mark() >= fromMark) {
                 parts.add(entry);
                 if (entry.endsRecord()) {
@@ -96,6 +99,20 @@ public final class LogReader {
             }
         }
         return null;
+    }
+
+    private Entry readPastUnwantedLosses(SegmentReader entries, Segment segment) {
+        try {
+            return entries.read(entryId, segment.last());
+        } catch (TercetException failed) {
+            if (failed.code() != ErrorCode.NOT_FOUND
+                    || hasArrived
+                    || catalog.before(segment).mark() >= fromMark) {
+                throw failed;
+            }
+            entryId = entries.skipLost(entryId, fromMark, segment.last()).orElseThrow(() -> failed);
+            return entries.read(entryId, segment.last());
+        }
     }
 
     /** Gives up the rest of the segment whose next record is lost, and returns the last mark in it. */

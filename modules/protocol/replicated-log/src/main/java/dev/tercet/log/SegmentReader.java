@@ -12,6 +12,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -85,13 +87,40 @@ final class SegmentReader {
         long high = last;
         while (high - low > SCAN_ENTRIES) {
             long step = Math.ceilDiv(high - low, PROBES);
-            while (low + step < high && readFirstOf(low + step, step, high - 1).mark() < mark) {
+            while (low + step < high && isBefore(mark, low + step, step, high - 1)) {
                 low += step;
             }
             high = Math.min(high, low + step);
             reads.clear();
         }
         return low;
+    }
+
+    /** A lost entry may have had any mark. */
+    private boolean isBefore(long mark, long entryId, long step, long last) {
+        return find(entryId, step, last).filter(entry -> entry.mark() < mark).isPresent();
+    }
+
+    /** An intact entry soon after a lost one, if it shows that the lost one came before the mark. */
+    OptionalLong skipLost(long lost, long mark, long last) {
+        for (long entryId = lost + 1; entryId <= Math.min(last, lost + SCAN_ENTRIES); entryId += entryId - lost) {
+            Optional<Entry> entry = find(entryId, 1, entryId);
+            if (entry.isPresent()) {
+                return entry.get().mark() < mark ? OptionalLong.of(entryId) : OptionalLong.empty();
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    private Optional<Entry> find(long entryId, long step, long last) {
+        try {
+            return Optional.of(readFirstOf(entryId, step, last));
+        } catch (TercetException failed) {
+            if (failed.code() != ErrorCode.NOT_FOUND) {
+                throw failed;
+            }
+            return Optional.empty();
+        }
     }
 
     private void ask(long first, long step, long last) {

@@ -232,6 +232,23 @@ class ReplicatedLogTest {
         return successor.join().log().mark();
     }
 
+    @Test
+    void aLostRecordKeepsNoReaderFromTheRecordsBeforeOrAfterIt() {
+        for (long lost = 100; lost < 125; lost++) {
+            try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+                Writers.Writer writer = writers.takeOver("a-2");
+                writers.write(writer, 0, 300);
+                long entry = lost;
+                writers.world.machines().forEach(machine -> machine.disk().damageLedgers(id -> id == entry));
+
+                assertThat(writers.marks(writer, lost + 2)).isEqualTo(Writers.range(lost + 2, 300));
+                LogReader before = writer.log().read(lost - 10);
+                assertThat(writer.machine().call(before::next).mark()).isEqualTo(lost - 10);
+                assertThatThrownBy(() -> writers.marks(writer, entry - 10)).hasMessageContaining("have lost entry");
+            }
+        }
+    }
+
     /** Whoever is told that a record is lost may give it up. */
     @Test
     void aRecordIsNotLostWhileItsLastCopyIsOnANodeThatMayReturn() {
