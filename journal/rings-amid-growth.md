@@ -66,10 +66,40 @@ No such rule can find the ring of 8. One circle in seven has nine members and al
 
 With whole circles of 9 to 15, the shipped rule itself raised 197 false alerts on one seed, most of them for circles of 14 and 15. It also missed the ring of 16 among newcomers.
 
+## Close look-alikes
+
+Those five rules asked only how to take an excuse away. The false alerts had another cause. With three quarters of all edges new, each link still adds an eighth of a digit, so the 105 links of a circle of 15 make 13 digits, however many such circles there are. But growth brings a group's links together, and not one by one.
+
+A number's *close* look-alikes have 84% of its triangles. They go by triangles, which loose contacts do not lower, as they did the tightness in the fifth rule. Two rules now use them.
+
+- If a group's middle member has over 1,000, the growth's share is multiplied by their thousands, and at most doubled.
+- From a tightness of 8, only close look-alikes excuse a group.
+
+Seeds 11 to 13 chose the first form. The table's seeds were then used to choose between three forms, so they are not quite held back, but the last row was run only at the end.
+
+| `Trial` | Rings found: before | Now | False alerts: before | Now |
+|---|--:|--:|--:|--:|
+| `boom 3000 120 21 23`, of 24 | 16 | 18 | 41 | 10 |
+| `boom 10000 120 21 23`, of 24 | 15 | 16 | 29 | 6 |
+| `boom 20000 600 21 21`, of 8 | 5 | 6 | 15 | 7 |
+| `whole-boom 10000 120 21 22`, whose circles of 9 to 15 have all links, of 16 | 10 | 10 | 398 | 39 |
+| `town 20000 0 21 21`, of 138 | 120 | 120 | 9 | 9 |
+| `city 20000 0 21 21`, of 138 | 122 | 122 | 20 | 20 |
+| `boom 40000 120 21 21`, of 8 | 4 | 4 | 14 | 1 |
+
+All the rings gained are of twelve among newcomers: 5 of 8 are found, where 1 was. None of 8 or 10 is. The last row read half as many contacts as before.
+
+| Form that was not kept | Outcome |
+|---|---|
+| Only the second rule | On seeds 11 to 13 it found the three rings of 12, with the same 23 false alerts. The whole circles raised 403 either way |
+| The first rule with ordinary look-alikes | The fewest false alerts, 4 and 16. But it hid the rings of 12 again, and those of 16 among whole circles |
+| Close look-alikes for every group, without the tightness | It is the simplest, and found one more ring in 10,000 people. But it raised 17 false alerts where the tightness left 7, in the growth of ten minutes |
+| Taking a root of the share, without a limit, and also where look-alikes are a tenth of a small network | 1 false alert in place of 10 among 3,000 people. By arithmetic it would hide thirty rings that form at once in an empty network, and a quick ring amid a growth of 6% a minute |
+
 ## What is still missed
 
 - A ring that is no tighter than the growth's own groups. With 60,000 people that was every ring of 8, and rings of 10 and 12 whose members had circles too.
 - A ring whose members close too few triangles to be among the top 10,000. When the whole boom came as one file, that also hid the fresh rings of 10.
 - A ring that takes over 20 minutes gets no help. Nor do 1,000 numbers in rings at once, since they are each other's look-alikes.
 
-**Test.** `DetectorTest.aNetworkThatQuadruplesInTwoMinutesHidesNoRingOfFreshNumbers`. The first of those misses is [a known bug](bugs/small-rings-amid-growth.md).
+**Test.** `DetectorTest.aNetworkThatQuadruplesInTwoMinutesHidesNoRingOfFreshNumbers`, `norARingOfTwelveAmongItsNewcomers` and `growthThatBringsWholeCirclesByTheThousandRaisesFewOfThem`. The first of those misses is [a known bug](bugs/small-rings-amid-growth.md).

@@ -3,14 +3,18 @@ package dev.tercet.alerts;
 import dev.tercet.api.Answers;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
  * While the network grows fast, all its groups form suddenly, so the {@link Pace} excuses them. But growth explains only
  * the kinds of group that it brings in numbers (journal/rings-amid-growth.md). A number's <i>look-alikes</i> are those
- * who surged in the same window, and have at least half of its triangles and half of its clustering.
+ * who surged in the same window, and have at least half of its triangles and half of its clustering. Its
+ * <i>close</i> ones have 84% of its triangles.
  */
 final class LookAlikes {
     private static final long MINUTE_MILLIS = 60_000;
@@ -23,6 +27,12 @@ final class LookAlikes {
 
     /** So it does if their links are this share of a small network. */
     private static final double PLENTY_OF_EDGES = 0.1;
+
+    /** Close look-alikes multiply the excuse by at most this. A ring that is far quicker than the growth still stands out. */
+    private static final double MOST_EXCUSES = 2;
+
+    /** From the tightness of a whole ring of ten, only close look-alikes excuse a group. */
+    private static final int TIGHT = 8;
 
     /** A number with fewer triangles is rare by chance as a growth begins. A ring of six gives each member so many. */
     private static final int FEWEST_TRIANGLES = 10;
@@ -47,6 +57,7 @@ final class LookAlikes {
     private final long[][] contacts = new long[LEVELS + 1][LEVELS];
     private final Map<Long, Crowd> surgers = new HashMap<>();
     private final Map<Long, Crowd> read = new HashMap<>();
+    private final Map<Long, Crowd> close = new HashMap<>();
     private final long leastListed;
 
     /**
@@ -61,7 +72,7 @@ final class LookAlikes {
         }
         accumulate(numbers);
         accumulate(contacts);
-        surged.forEach(one -> surgers.put(one.subscriber(), crowdOf(one)));
+        surged.forEach(one -> surgers.put(one.subscriber(), crowdOf(one, STEPS)));
     }
 
     /** Whether the growth of the last minutes is so fast that it would excuse a quick ring. */
@@ -73,38 +84,73 @@ final class LookAlikes {
     List<Answers.Subscriber> rarest(List<Answers.Subscriber> surged, int limit) {
         return surged.stream()
                 .filter(one -> surgers.getOrDefault(one.subscriber(), UNKNOWN).numbers < PLENTY)
-                .sorted(Comparator.comparingLong(one -> crowdOf(one).numbers))
+                .sorted(Comparator.comparingLong(one -> crowdOf(one, STEPS).numbers))
                 .limit(limit)
                 .toList();
     }
 
     /** Takes note of numbers whose groups are about to be judged. */
     void meet(List<Answers.Subscriber> some) {
-        // The look-alikes of a number with few triangles may all have closed too few to be listed.
-        some.forEach(one -> read.put(
-                one.subscriber(),
-                surgers.getOrDefault(one.subscriber(), one.triangles() >= 2 * leastListed ? crowdOf(one) : UNKNOWN)));
+        for (Answers.Subscriber one : some) {
+            // The look-alikes of a number with few triangles may all have closed too few to be listed.
+            Crowd crowd = surgers.getOrDefault(
+                    one.subscriber(), one.triangles() >= 2 * leastListed ? crowdOf(one, STEPS) : UNKNOWN);
+            read.put(one.subscriber(), crowd);
+            close.put(one.subscriber(), crowd == UNKNOWN ? UNKNOWN : crowdOf(one, 1));
+        }
     }
 
-    /** From 1 on, the burst's middle member has plenty of look-alikes. */
-    double abundance(List<Link> burst, long edges) {
+    /**
+     * How much of the network's growth explains the burst. Growth brings the links of a group together, and not one by one,
+     * so a kind of group that it brings by the thousand is excused by more than its share.
+     *
+     * @param usual what excuses any group; less than the share
+     */
+    double excuse(List<Link> burst, long edges, double usual, double share) {
+        Crowd alike = middleOf(burst, close);
+        if (alike != UNKNOWN && alike.numbers > PLENTY) {
+            return Math.max(share, Math.min(1, share * Math.min(MOST_EXCUSES, alike.numbers / PLENTY)));
+        }
+        Crowd crowd = alike != UNKNOWN && tightnessOf(burst) >= TIGHT ? alike : middleOf(burst, read);
+        double links = crowd.contacts / 2.0 - burst.size();
+        return Math.clamp(
+                Math.max(crowd.numbers / PLENTY, links / (PLENTY_OF_EDGES * (edges + Inflow.PRIOR_EDGES))),
+                usual,
+                share);
+    }
+
+    private static Crowd middleOf(List<Link> burst, Map<Long, Crowd> byNumber) {
         List<Crowd> crowds = burst.stream()
                 .flatMapToLong(link -> LongStream.of(link.low(), link.high()))
                 .distinct()
-                .filter(read::containsKey)
-                .mapToObj(number -> read.getOrDefault(number, UNKNOWN))
+                .filter(byNumber::containsKey)
+                .mapToObj(number -> byNumber.getOrDefault(number, UNKNOWN))
                 .sorted(Comparator.comparingLong(Crowd::numbers))
                 .toList();
-        Crowd crowd = crowds.isEmpty() ? UNKNOWN : crowds.get(crowds.size() / 2);
-        double links = crowd.contacts / 2.0 - burst.size();
-        return Math.max(crowd.numbers / PLENTY, links / (PLENTY_OF_EDGES * (edges + Inflow.PRIOR_EDGES)));
+        return crowds.isEmpty() ? UNKNOWN : crowds.get(crowds.size() / 2);
     }
 
-    private Crowd crowdOf(Answers.Subscriber one) {
+    /** In how many of the burst's triangles its mean link lies. A search starts from one link and the sides of its triangles. */
+    private static double tightnessOf(List<Link> burst) {
+        Map<Long, Set<Long>> rows = new HashMap<>();
+        for (Link link : burst) {
+            rows.computeIfAbsent(link.low(), _ -> new HashSet<>()).add(link.high());
+            rows.computeIfAbsent(link.high(), _ -> new HashSet<>()).add(link.low());
+        }
+        LongSummaryStatistics shared = burst.stream()
+                .mapToLong(link -> rows.getOrDefault(link.low(), Set.of()).stream()
+                        .filter(rows.getOrDefault(link.high(), Set.of())::contains)
+                        .count())
+                .summaryStatistics();
+        return burst.size() == 2 * shared.getMax() + 1 ? shared.getMax() : shared.getAverage();
+    }
+
+    /** @param poorer by how many steps a look-alike may have fewer triangles */
+    private Crowd crowdOf(Answers.Subscriber one, int poorer) {
         if (one.triangles() < FEWEST_TRIANGLES || pairsPerTriangle(one) > MOST_PAIRS_PER_TRIANGLE) {
             return UNKNOWN;
         }
-        int richness = richness(one) - STEPS;
+        int richness = richness(one) - poorer;
         int looseness = looseness(one) + STEPS;
         return new Crowd(numbers[richness][looseness], contacts[richness][looseness]);
     }

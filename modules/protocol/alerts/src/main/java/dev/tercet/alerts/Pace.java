@@ -61,9 +61,7 @@ record Pace(
         long millis = Dates.stampOf(burst.getLast().date() + Dates.MINUTE)
                 - burst.getFirst().minute();
         double usual = millis / LookAlikes.USUAL_GROWTH_MILLIS;
-        return lookAlikes == null || share <= usual
-                ? share
-                : Math.clamp(lookAlikes.abundance(burst, inflow.size()), usual, share);
+        return lookAlikes == null || share <= usual ? share : lookAlikes.excuse(burst, inflow.size(), usual, share);
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 final class Boom {
     private static final int[] RING_SIZES = {8, 10, 12, 16};
     private static final long FIRST_FRESH = 100_000_000;
+    private static final int LINKS = 8;
 
     private final Random random;
     private final Traffic traffic;
@@ -25,12 +26,17 @@ final class Boom {
     }
 
     static Traffic generate(long seed, int people, int seconds) {
+        return generate(seed, people, seconds, LINKS);
+    }
+
+    /** @param linksInCircle of each member; from 14 on, every circle has all its links */
+    static Traffic generate(long seed, int people, int seconds, int linksInCircle) {
         Boom boom = new Boom(seed, seconds);
         List<Long> newcomers =
                 new ArrayList<>(LongStream.rangeClosed(1, people).boxed().toList());
-        boom.addGroups(newcomers, "household", 2, 5);
-        boom.addGroups(newcomers, "circle", 9, 15);
-        boom.addGroups(newcomers, "colleagues", 9, 21);
+        boom.addGroups(newcomers, "household", 2, 5, LINKS);
+        boom.addGroups(newcomers, "circle", 9, 15, linksInCircle);
+        boom.addGroups(newcomers, "colleagues", 9, 21, LINKS);
         for (int old = boom.traffic.calls.size() / 3; old > 0; old--) {
             boom.traffic.backfill(people + 1L + boom.random.nextInt(people), people + 1L + boom.random.nextInt(people));
         }
@@ -50,13 +56,13 @@ final class Boom {
         return boom.traffic;
     }
 
-    /** Each member has about eight links in its group, or all if there are fewer. */
-    private void addGroups(List<Long> people, String kind, int least, int most) {
+    /** Each member has about so many links in its group, or all if there are fewer. */
+    private void addGroups(List<Long> people, String kind, int least, int most, int links) {
         Collections.shuffle(people, random);
         for (int from = 0, size; from + most <= people.size(); from += size) {
             size = random.nextInt(least, most + 1);
             List<Long> members = List.copyOf(people.subList(from, from + size));
-            traffic.connect(members, () -> random.nextInt(members.size() - 1) < 8, this::anyTime);
+            traffic.connect(members, () -> random.nextInt(members.size() - 1) < links, this::anyTime);
             traffic.innocents.add(new Traffic.Planted(members, List.of(kind)));
         }
     }

@@ -270,6 +270,24 @@ class DetectorTest {
     }
 
     @Test
+    void norARingOfTwelveAmongItsNewcomers() {
+        Traffic traffic = Boom.generate(5, 3_000, 120);
+        Trial trial = new Trial().run(traffic);
+
+        assertThat(trial.toString()).contains("mixed 12 1/1");
+    }
+
+    /** Its 840 circles raised about 200 alerts when each link was excused by itself. */
+    @Test
+    void growthThatBringsWholeCirclesByTheThousandRaisesFewOfThem() {
+        Traffic traffic = Boom.generate(4, 10_000, 120, 14);
+        Trial trial = new Trial().run(traffic);
+
+        assertThat(traffic.rings.subList(0, 4)).map(Traffic.Planted::members).isSubsetOf(trial.raised);
+        assertThat(trial.raised).as("%s", trial).hasSizeLessThan(50);
+    }
+
+    @Test
     @KnownBug(page = "small-rings-amid-growth", failsWith = "the rings among newcomers")
     void norOneAmongItsNewcomers() {
         Traffic traffic = Boom.generate(4, 10_000, 120);

@@ -52,7 +52,7 @@ final class Trial {
     }
 
     /**
-     * The arguments are a generator, its people, their contacts (province, country, fortnight) or its age in seconds (town, city, boom), the
+     * The arguments are a generator, its people, their contacts (province, country, fortnight) or its age in seconds (town, city, boom, whole-boom), the
      * first and the last seed, and any number of ways to run, each as SECONDS_BETWEEN_FILES/LEAST_STRENGTH/MOST_DOUBT.
      */
     public static void main(String[] arguments) {
@@ -69,6 +69,7 @@ final class Trial {
                 case "town" -> Town.generate(seed, people, size, 900);
                 case "city" -> City.generate(seed, people, size, 900);
                 case "boom" -> Boom.generate(seed, people, size);
+                case "whole-boom" -> Boom.generate(seed, people, size, 14);
                 case "fortnight" -> Country.fortnight(seed, people, size);
                 case "province" -> Province.generate(seed, people, size);
                 default -> Country.generate(seed, people, size);
