@@ -62,7 +62,7 @@ final class ControlPlane implements Operations {
         RecordEditor editor = new RecordEditor(platform, state);
         Disks disks = new Disks(peers, platform.tuning().engine().spareDiskBytes);
         Goals goals = new Goals(platform.scheduler(), disks);
-        Pace pace = new Pace(platform.tuning().engine(), disks);
+        Pace pace = new Pace(platform.tuning().engine(), platform.tuning().store().copyLinkShare, disks);
         ClassSizes sizes = new ClassSizes(state, new GraphClient(platform, membership), disks);
         Departures departures = new Departures(state.self(), peers, alerting::isHandedOver);
         Supplier<MoveReport> reports = () -> new MoveReport(
@@ -95,7 +95,7 @@ final class ControlPlane implements Operations {
         finalizer = new Finalizer(platform, membership, editor);
         seenVersion = ANY_VERSION;
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals, departures)::run);
-        platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
+        platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace, leaps)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page, meter)::run);
         platform.scope().spawn("token watch", revocations::follow);
         platform.scope().spawn("draft keys", draftKeys::run);

@@ -10,7 +10,7 @@ import dev.tercet.model.Settings;
  * Keeps the {@link Schedule}'s horizon ahead of the lanes, and gives new rules their epoch. A horizon that is too near
  * holds T back, and one that is too far delays every change of rules, since it can never move back.
  */
-record Horizon(ClusterState state, LaneTime time, Leaps leaps, Pacer pacer, long leadMillis) {
+record Horizon(ClusterState state, LaneTime time, Leaps leaps, Pacer pacer, TransferRest rest, long leadMillis) {
     /** Whether the schedule is worth a write of its own. Otherwise it moves along with T. */
     boolean isDue(Progress present) {
         long now = time.now(present);
@@ -39,7 +39,7 @@ record Horizon(ClusterState state, LaneTime time, Leaps leaps, Pacer pacer, long
     }
 
     private long target(Schedule schedule, long now) {
-        return leaps.mayMove(schedule, now)
+        return leaps.mayMove(schedule, now) && !rest.isNeeded(state.record(), schedule, now)
                 ? pacer.allow(schedule, now + state.record().epochs(leadMillis))
                 : 0;
     }

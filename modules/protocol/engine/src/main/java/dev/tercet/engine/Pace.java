@@ -4,12 +4,18 @@ import dev.tercet.closing.PartCosts;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Part;
+import dev.tercet.model.Plan;
 import dev.tercet.model.Transfer;
 import dev.tercet.platform.tuning.EngineTuning;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** How fast a {@link Transfer} may go, by the size of the largest part that it has to read. */
-record Pace(EngineTuning tuning, Disks disks) {
+/** How fast a {@link Transfer} may go, by the size of the largest part that it has to read, and by the links that it crosses. */
+record Pace(EngineTuning tuning, double linkShare, Disks disks) {
+    /** An edge takes about this many times the bytes on its way that it takes in the source's files. */
+    private static final int SENT_PER_STORED = 2;
+
     long partBytes(ClusterRecord record, Assignment stage, Transfer transfer) {
         return record.layout().allParts().stream()
                 .filter(part -> transfer.drops() ? stage.involves(part.duty()) : part.duty() == transfer.source())
@@ -19,7 +25,27 @@ record Pace(EngineTuning tuning, Disks disks) {
     }
 
     int fullStride(ClusterRecord record, Assignment stage, Transfer transfer) {
-        return stride(record, 1_000 * partBytes(record, stage, transfer) / tuning.transferBytesPerS);
+        long bytes = partBytes(record, stage, transfer);
+        double bits = (double) Byte.SIZE * SENT_PER_STORED * record.layout().parts() * bytes;
+        long linkMillis = (long) (bits / (1_000 * linkShare * narrowestMbitS(record, transfer)));
+        return stride(record, Math.max(linkMillis, 1_000 * bytes / tuning.transferBytesPerS));
+    }
+
+    /** Either site of the source may have to serve a gaining site. Infinite if no link is crossed. */
+    private static double narrowestMbitS(ClusterRecord record, Transfer transfer) {
+        Plan plan = record.layout().plan();
+        List<Integer> sources =
+                transfer.drops() ? List.of() : List.of(plan.home(transfer.source()), plan.shadow(transfer.source()));
+        return IntStream.range(0, transfer.gains().size())
+                .filter(transfer::copiesTo)
+                .flatMap(duty -> IntStream.of(plan.home(duty), plan.shadow(duty)))
+                .filter(site -> !sources.contains(site))
+                .boxed()
+                .flatMapToDouble(site -> sources.stream()
+                        .mapToDouble(
+                                source -> record.topology().link(source, site).mbitS()))
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
     }
 
     /** Then each step causes reads and rewrites of whole files, and nobody knows beforehand what it will cost. */

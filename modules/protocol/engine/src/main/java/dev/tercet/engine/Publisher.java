@@ -45,8 +45,13 @@ final class Publisher {
         this.tuning = platform.tuning().engine();
         this.state = membership.state();
         this.peers = membership.peers();
-        this.horizon =
-                new Horizon(state, new LaneTime(state, peers, membership.clock()), leaps, pacer, tuning.horizonMillis);
+        this.horizon = new Horizon(
+                state,
+                new LaneTime(state, peers, membership.clock()),
+                leaps,
+                pacer,
+                TransferRest.of(platform.tuning()),
+                tuning.horizonMillis);
     }
 
     void run() {

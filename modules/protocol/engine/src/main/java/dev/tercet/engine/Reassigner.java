@@ -16,6 +16,7 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.EngineTuning;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,11 +49,15 @@ final class Reassigner {
     private final ClassSizes sizes;
     private final Pace pace;
     private final PartCosts costs;
+    private final Leaps leaps;
+    private final LaneTime time;
+    private final TransferRest rests;
 
     private @Nullable Room room;
     private long sampledMillis;
 
-    Reassigner(Platform platform, Membership membership, RecordEditor editor, ClassSizes sizes, Pace pace) {
+    Reassigner(
+            Platform platform, Membership membership, RecordEditor editor, ClassSizes sizes, Pace pace, Leaps leaps) {
         this.platform = platform;
         this.tuning = platform.tuning().engine();
         this.state = membership.state();
@@ -62,6 +67,9 @@ final class Reassigner {
         this.sizes = sizes;
         this.pace = pace;
         this.costs = new PartCosts(platform, membership);
+        this.leaps = leaps;
+        this.time = new LaneTime(state, peers, membership.clock());
+        this.rests = TransferRest.of(platform.tuning());
     }
 
     void run() {
@@ -91,12 +99,28 @@ final class Reassigner {
                 ? present
                 : present.with(
                         transfer.restAfter(schedule.horizon(), record.settings().stepEpochs()));
+        long now = time.now(state.progress());
+        if (rests.isNeeded(record, schedule, now)) {
+            restUntil(now, record, schedule, rest);
+            return;
+        }
         Stages stages = new Stages(record.layout().plan(), record.historyEpochs(), fits(record));
         Assignment next = paced(record, stages.next(rest, schedule.horizon()), transfer);
 
         if (!next.equals(rest) && editor.compareAndSet(record, record.withRules(rules -> rules.with(next), schedule))) {
 
             note(present, next);
+        }
+    }
+
+    /** It is paused, so nothing is skipped even if these rules should begin after that epoch. */
+    private void restUntil(long now, ClusterRecord record, Schedule schedule, Assignment rest) {
+        Assignment next =
+                rest.with(Objects.requireNonNull(rest.transfer()).withStride(0).startingAt(now));
+        if (leaps.mayMove(schedule, now)
+                && editor.compareAndSet(record, record.withRules(rules -> rules.with(next), schedule))) {
+            LOG.info("The change of plan rests until T has crossed the stop");
+            platform.counters().increment(Counter.TRANSFER_PAUSES);
         }
     }
 
@@ -126,7 +150,8 @@ final class Reassigner {
         int full = pace.fullStride(record, stage, transfer);
         int measured = pace.measuredStride(record, stage, costs);
         boolean isBeyondMemory = pace.isBeyondMemory(record, stage);
-        int first = Math.min(measured, isBeyondMemory ? pace.cautiousStride(record, stage, transfer) : full);
+        int first = Math.min(
+                measured, isBeyondMemory ? Math.min(full, pace.cautiousStride(record, stage, transfer)) : full);
         if (before == null) {
             return stage.with(transfer.withStride(first));
         }

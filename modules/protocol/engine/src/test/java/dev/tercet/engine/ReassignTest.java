@@ -122,6 +122,23 @@ class ReassignTest {
     }
 
     @Test
+    void tCrossesALongStopAtOnceThoughACopyWasPausedMidway() {
+        giveAllTo("c");
+        cluster.await(_ -> newest().transfer() != null && newest().transfer().stride() > 0, 60_000);
+        pauseAfterTheFirstStep();
+        world.machines().forEach(Machine::kill);
+        world.runFor(12 * 3_600_000L);
+        world.machines().forEach(cluster::start);
+        world.runFor(30_000);
+
+        Status status = cluster.status();
+        assertThat(status.now() - status.watermark()).as("the age of T").isLessThan(15_000);
+        cluster.await(later -> move(later).isEmpty(), 240_000);
+        cluster.awaitWhole();
+        assertNothingIsLost();
+    }
+
+    @Test
     void itGoesOnAfterTheSiteThatItCopiesFromIsLost() {
         giveAllTo("c");
         cluster.awaitWhole();
@@ -178,6 +195,14 @@ class ReassignTest {
         gaining.fillDisk(8L << 30);
         cluster.awaitWhole();
         assertNothingIsLost();
+    }
+
+    /** As when the nodes are stopped one after the other, so that T is late while the others still run. */
+    private void pauseAfterTheFirstStep() {
+        world.machines(2).forEach(Machine::kill);
+        world.runUntil(() -> newest().transfer() != null && newest().transfer().stride() == 0, 30_000);
+        assertThat(newest().transfer().stride()).isZero();
+        assertThat(newest().transfer().first()).isBetween(1, Transfer.PLACES - 1);
     }
 
     private void giveAllTo(String duty) {

@@ -8,6 +8,8 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;
@@ -34,10 +36,31 @@ class SlowTransferTest {
         assertACopyLeavesTFresh(20, 12_500, 10, 1L << 30, 200_000);
     }
 
+    @Test
+    void andIfTheLinksAreNarrow() {
+        Topology wide = Topologies.of(3, 1, Settings.DEFAULT.withParts(4, 1));
+        List<Topology.Link> links = wide.links().stream()
+                .map(link -> new Topology.Link(link.between(), link.roundTripMs(), 1))
+                .toList();
+        assertACopyLeavesTFresh(
+                new Topology(wide.sites(), links, wide.settings()), 100_000, 2_500, 25, 1L << 30, 480_000);
+    }
+
     /** Each copy may take about a quarter longer than it does. The longest is 277 s of work by itself. */
     private static void assertACopyLeavesTFresh(
             double bytesPerMilli, long millisPerBatch, int batches, long memoryBytes, long copyMillis) {
-        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 2)))) {
+        Topology topology = Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 2));
+        assertACopyLeavesTFresh(topology, bytesPerMilli, millisPerBatch, batches, memoryBytes, copyMillis);
+    }
+
+    private static void assertACopyLeavesTFresh(
+            Topology topology,
+            double bytesPerMilli,
+            long millisPerBatch,
+            int batches,
+            long memoryBytes,
+            long copyMillis) {
+        try (Cluster cluster = new Cluster(5, topology)) {
             for (Machine machine : cluster.world.machines()) {
                 machine.setMemoryBytes(memoryBytes);
                 cluster.start(machine.name(), BusyProcessor.in(machine.boot(), bytesPerMilli), cluster.topology);
