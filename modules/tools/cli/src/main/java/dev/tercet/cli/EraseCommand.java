@@ -1,7 +1,5 @@
 package dev.tercet.cli;
 
-import dev.tercet.api.Answers;
-import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.client.TercetClient;
@@ -14,17 +12,11 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +32,7 @@ import picocli.CommandLine.TypeConversionException;
         description = "Erase subscribers: their edges, their triangles, and in time every byte of them.")
 final class EraseCommand implements Callable<Integer> {
     /** Few enough for a URL. */
-    private static final int NUMBERS_AT_A_TIME = 400;
+    static final int NUMBERS_AT_A_TIME = 400;
 
     /** A search through all subscribers is long, and must outlast a node's death. */
     private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(2);
@@ -107,10 +99,14 @@ final class EraseCommand implements Callable<Integer> {
         if (file != null) {
             numbers.addAll(read(new InputFile(file)));
         }
-        Set<Long> inUse = new TreeSet<>();
+        Set<Long> inUse = Set.of();
         if (again != null) {
             long since = again.since(client.identity().firstStamp());
-            numbers.addAll(find(target.client(SEARCH_TIMEOUT), new ErasureFile(again.list).read(), since, inUse));
+            RepeatedErasures.Found found = new RepeatedErasures(
+                            target.client(SEARCH_TIMEOUT), output, new ErasureFile(again.list).read())
+                    .find(since);
+            numbers.addAll(found.toErase());
+            inUse = found.inUse();
         }
         Result result = erase(client, numbers.stream().distinct().toList());
         output.print(
@@ -124,7 +120,7 @@ final class EraseCommand implements Callable<Integer> {
         if (!inUse.isEmpty()) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    "the backup has edges of these numbers, although their erasures came before it. Either an erasure was"
+                    "the backup has edges or days of these numbers, although their erasures came before it. Either an erasure was"
                             + " lost with a lane's records, or the number was in use again. Some of the edges may be"
                             + " newer than the erasure, so they were left in the graph: " + inUse
                             + ". Erase those that are not in use with `tercet erase NUMBER`");
@@ -195,90 +191,5 @@ final class EraseCommand implements Callable<Integer> {
             }
         }
         return numbers;
-    }
-
-    /**
-     * The list has no numbers, so the fingerprint of every subscriber is looked up in it.
-     *
-     * @param inUse is given the numbers that must not be erased again unasked
-     */
-    private Set<Long> find(TercetClient client, Privacy.OrderPage list, long since, Set<Long> inUse) {
-        if (!list.complete()) {
-            output.note(
-                    "This list has lost its oldest erasures. Apply an earlier export too, if the backup is that old.");
-        }
-        Map<String, Long> done = new HashMap<>();
-        list.erasures().forEach(order -> order.fingerprints().forEach(one -> done.merge(one, order.done(), Math::max)));
-        LongUnaryOperator erasedAt = number -> done.getOrDefault(Privacy.fingerprint(list.salt(), number), 0L);
-        Set<Long> found = new TreeSet<>();
-        Set<Long> erasedEarlier = new TreeSet<>();
-        String cursor = null;
-        do {
-            Answers.ExportPage page =
-                    client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
-            for (long[] row : page.rows()) {
-                long stamp = erasedAt.applyAsLong(row[0]);
-                if (stamp > 0) {
-                    (stamp > since ? found : erasedEarlier).add(row[0]);
-                }
-            }
-            cursor = page.next();
-        } while (cursor != null);
-        // An alert outlasts its members' edges.
-        NavigableMap<Long, Set<Long>> named = new TreeMap<>();
-        new AlertCopy(client)
-                .into(piece -> piece.mentions()
-                        .filter(number -> erasedAt.applyAsLong(number) > 0)
-                        .forEach(number -> named.computeIfAbsent(erasedAt.applyAsLong(number), _ -> new TreeSet<>())
-                                .add(number)));
-        named.tailMap(since, false).values().forEach(found::addAll);
-        named.headMap(since, true).forEach((stamp, numbers) -> eraseFromAlerts(client, numbers, stamp));
-        long restoredAt = found.isEmpty() ? 0 : client.identity().firstStamp();
-        for (long number : found) {
-            long stamp = erasedAt.applyAsLong(number);
-            if (stamp <= restoredAt && mayHaveContacts(client, number, restoredAt)) {
-                inUse.add(number);
-                client.eraseFromAlerts(List.of(number), stamp);
-            } else {
-                output.note(number + " was erased at " + stamp + ". Afterwards, send again any later records of it.");
-            }
-        }
-        found.removeAll(inUse);
-        Set<String> lost = ErasuresCommand.stillLost(list);
-        for (long number : erasedEarlier) {
-            if (lost.contains(Privacy.fingerprint(list.salt(), number))) {
-                inUse.add(number);
-            } else {
-                // A list that was exported before a loss was accepted does not know of it.
-                output.note(number + " was erased at " + erasedAt.applyAsLong(number)
-                        + ", before the backup, and keeps its edges. Erase it if it has not been in use since.");
-            }
-        }
-        return found;
-    }
-
-    /** A number's edges in a backup came after its earlier erasure, and may exist nowhere else. */
-    private static boolean mayHaveContacts(TercetClient client, long number, long stamp) {
-        try {
-            return client.subscriber(number, Moment.asOf(stamp))
-                            .subscribers()
-                            .getFirst()
-                            .contacts()
-                    > 0;
-        } catch (TercetException e) {
-            if (e.code() != ErrorCode.HISTORY_GONE) {
-                throw e;
-            }
-            return true;
-        }
-    }
-
-    /** The alerts can follow an erasure late, so a backup may have one in its graph and not in its alerts. */
-    private void eraseFromAlerts(TercetClient client, Set<Long> numbers, long stamp) {
-        numbers.stream()
-                .gather(Gatherers.windowFixed(NUMBERS_AT_A_TIME))
-                .forEach(some -> client.eraseFromAlerts(some, stamp));
-        output.note("Numbers that were erased at " + stamp + " and are now taken out of the alerts too: "
-                + Words.number(numbers.size()) + ".");
     }
 }

@@ -27,7 +27,8 @@ enum Exit {
     UNAVAILABLE("the cluster is out of reach, or refuses for now"),
     DENIED("the token is missing, wrong, or not allowed to do this"),
     ABSENT("what was named does not exist, or no longer"),
-    IN_DOUBT("the outcome of a change, or of some records, is unknown; send the records again, and repeat any erasure since");
+    IN_DOUBT(
+            "the outcome of a change, or of some records, is unknown; send the records again, and repeat any erasure since");
 
     /** The first two fields are named as in the errors of the HTTP API. */
     private record Failure(String code, String detail, int exitCode) {

@@ -15,7 +15,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "ingest", description = "Send records from files or standard input. Repeats count once, but bring back a number that was erased since.")
+@Command(
+        name = "ingest",
+        description =
+                "Send records from files or standard input. Repeats count once, but bring back a number that was erased since.")
 final class IngestCommand implements Callable<Void> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

@@ -175,7 +175,8 @@ final class TokenCommand {
 
     @Command(
             name = "revoke-older",
-            description = "Revoke every token that was created before the one that gives this command, and end every sign-in. Give it with a new token.")
+            description =
+                    "Revoke every token that was created before the one that gives this command, and end every sign-in. Give it with a new token.")
     void revokeOlder(
             @Option(
                             names = "--key-replaced",

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
 import dev.tercet.client.ClusterFile;
+import dev.tercet.model.Build;
 import dev.tercet.model.Json;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Against a stand-in for a restored node. Its graph has lost subscriber 47, but its one alert has not. */
+/** Against a stand-in for a restored node. Its graph has lost subscriber 47, but its one alert has not. Of 49 it has only the days. */
 class ForgettingCommandsTest {
     private static final Alerts.Alert ALERT =
             new Alerts.Alert("1", List.of(47L, 48L), 1, 1, 3, 1, "Sudden.", Alerts.State.OPEN, "eve\033[2J", List.of());
@@ -95,6 +96,20 @@ class ForgettingCommandsTest {
         tercet("erase", "--again", list);
         tercet("erase", "--again", list, "--since", 1_100);
         assertThat(changes).containsExactly("/v1/erasures?numbers=48", "/v1/erasures?numbers=48");
+    }
+
+    @Test
+    void aNumberOfWhichOnlyTheDaysAreLeftIsErasedAgain() throws IOException {
+        ErasureFile file = new ErasureFile(folder.resolve("erasures.json"));
+        List<String> number = List.of(Privacy.fingerprint("salt", 49));
+        file.add(new Privacy.OrderPage("salt", true, List.of(new Privacy.Order(400, 500, number)), null));
+        assertThat(tercet("erase", "--again", file.path()).err()).contains("before the backup, and keeps its days");
+        assertThat(tercet("erase", "--again", file.path(), "--since", 0).err()).contains("left in the graph: [49]");
+        changes.clear();
+
+        file.add(new Privacy.OrderPage("salt", true, List.of(new Privacy.Order(1_000, 1_000, number)), null));
+        assertThat(tercet("erase", "--again", file.path()).exitCode()).isZero();
+        assertThat(changes).containsExactly("/v1/erasures?numbers=49");
     }
 
     /** The first export was taken before the loss was accepted. */
@@ -174,7 +189,8 @@ class ForgettingCommandsTest {
     private Object reply(URI target) {
         return switch (target.getPath()) {
             case "/v1/export/subscribers" -> Map.of("watermark", 900, "rows", List.of(List.of(48, 0, 1)));
-            case "/v1/cluster" -> Map.of("name", "restored", "first_stamp", 900);
+            case "/v1/export/days" -> Map.of("watermark", 900, "rows", List.of(List.of(49, 0, 3), List.of(0, 0, 0)));
+            case "/v1/cluster" -> Map.of("name", "restored", "first_stamp", 900, "format", Build.FORMAT);
             case "/v1/subscribers/47" -> Map.of("watermark", 900, "contacts", 0);
             case "/v1/subscribers/48" -> Map.of("watermark", 900, "contacts", 1);
             case "/livez" -> Map.of("live", true);
