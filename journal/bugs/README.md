@@ -243,6 +243,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Moves, plans and shadows
 
+- [After a stop during a change of plan, T crawled](paused-copy-crawled-through-a-stop.md)
+- [A change of plan copied faster than its link could carry](copy-flooded-its-link.md)
 - [A node halted when it called one that had just been removed](call-to-a-removed-node.md)
 - [A change of triples held T back on a graph beyond memory](copy-beyond-memory-held-t-back.md)
 - [A dead node was never replaced if its neighbour stood still now and then](dead-node-beside-a-pausing-neighbour.md)
@@ -474,6 +476,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 - [Folders that an earlier release had restored lost edges early](restored-folders-got-newer-rules.md)
 - [A restore said that edges would leave on time, and some left late](restore-said-on-time.md)
+- [After a restore, an erased number stayed in the days](erasure-missed-the-days.md)
 - [A stopping node said that it was ready, and dropped its requests](stopping-node-said-it-was-ready.md)
 - [A restored cluster took the old cluster's watermarks and cursors for its own](old-watermark-after-a-restore.md) (**open**)
 - [A backup filled the disks of nodes](backup-filled-a-nodes-disk.md)
@@ -529,6 +532,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Sign-on accepted access tokens that were not marked as such](unmarked-access-tokens.md)
 - [A revoked token came back when a colleague first used his own](later-issue-revived-a-token.md)
 - [A burst with one new, valid token was refused as a flood of strangers](burst-with-a-new-token.md)
+- [The steps for a new authority dropped the nodes' aliases](new-authority-dropped-the-aliases.md)
 - [The audit log could not tell two people of one name apart](audit-could-not-tell-namesakes-apart.md)
 - [A node with a full disk told analysts that they were asking too much](audit-log-on-a-full-disk.md)
 - [A disk that hung held replies up for as long as it did](audit-log-on-a-hung-disk.md)

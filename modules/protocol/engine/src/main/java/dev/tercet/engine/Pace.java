@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 
 /** How fast a {@link Transfer} may go, by the size of the largest part that it has to read, and by the links that it crosses. */
 record Pace(EngineTuning tuning, double linkShare, Disks disks) {
-    /** An edge takes about this many times the bytes on its way that it takes in the source's files. */
-    private static final int SENT_PER_STORED = 2;
+    /** A copied edge has a key, a neighbour, an age and a date. */
+    private static final int SENT_BITS_PER_EDGE = 12 * Byte.SIZE;
 
     long partBytes(ClusterRecord record, Assignment stage, Transfer transfer) {
         return record.layout().allParts().stream()
@@ -25,17 +25,23 @@ record Pace(EngineTuning tuning, double linkShare, Disks disks) {
     }
 
     int fullStride(ClusterRecord record, Assignment stage, Transfer transfer) {
-        long bytes = partBytes(record, stage, transfer);
-        double bits = (double) Byte.SIZE * SENT_PER_STORED * record.layout().parts() * bytes;
-        long linkMillis = (long) (bits / (1_000 * linkShare * narrowestMbitS(record, transfer)));
-        return stride(record, Math.max(linkMillis, 1_000 * bytes / tuning.transferBytesPerS));
+        return stride(record, 1_000 * partBytes(record, stage, transfer) / tuning.transferBytesPerS);
+    }
+
+    /** As fast as its share of the narrowest link carries the classes that are gained. */
+    int linkStride(ClusterRecord record, Transfer transfer, double[] edgesByClass) {
+        long gained = transfer.gains().stream().reduce(0L, (some, more) -> some | more);
+        double edges = IntStream.range(0, edgesByClass.length)
+                .mapToDouble(edgeClass -> (gained >>> edgeClass & 1) * edgesByClass[edgeClass])
+                .sum();
+        return stride(
+                record, (long) (SENT_BITS_PER_EDGE * edges / (1_000 * linkShare * narrowestMbitS(record, transfer))));
     }
 
     /** Either site of the source may have to serve a gaining site. Infinite if no link is crossed. */
     private static double narrowestMbitS(ClusterRecord record, Transfer transfer) {
         Plan plan = record.layout().plan();
-        List<Integer> sources =
-                transfer.drops() ? List.of() : List.of(plan.home(transfer.source()), plan.shadow(transfer.source()));
+        List<Integer> sources = List.of(plan.home(transfer.source()), plan.shadow(transfer.source()));
         return IntStream.range(0, transfer.gains().size())
                 .filter(transfer::copiesTo)
                 .flatMap(duty -> IntStream.of(plan.home(duty), plan.shadow(duty)))

@@ -55,6 +55,8 @@ final class Reassigner {
 
     private @Nullable Room room;
     private long sampledMillis;
+    private @Nullable Transfer sampledCopy;
+    private double[] edgesByClass = {};
 
     Reassigner(
             Platform platform, Membership membership, RecordEditor editor, ClassSizes sizes, Pace pace, Leaps leaps) {
@@ -147,7 +149,7 @@ final class Reassigner {
         if (isLate() || fillsADisk(record, transfer)) {
             return stage.with(transfer.withStride(0));
         }
-        int full = pace.fullStride(record, stage, transfer);
+        int full = Math.min(pace.fullStride(record, stage, transfer), linkStride(record, transfer));
         int measured = pace.measuredStride(record, stage, costs);
         boolean isBeyondMemory = pace.isBeyondMemory(record, stage);
         int first = Math.min(
@@ -164,6 +166,19 @@ final class Reassigner {
         // The full pace drifts with the size of the parts, and a small gain is not worth new rules.
         double leastGain = isCautious ? (1 + CAUTIOUS_GROWTH) / 2 : 1.5;
         return isTried && faster > leastGain * transfer.stride() ? stage.with(transfer.withStride(faster)) : stage;
+    }
+
+    /** The classes are sampled once for each copy. */
+    private int linkStride(ClusterRecord record, Transfer transfer) {
+        if (transfer.drops()) {
+            return Transfer.PLACES;
+        }
+        Transfer copy = Transfer.of(transfer.source(), transfer.gains());
+        if (!copy.equals(sampledCopy)) {
+            edgesByClass = sizes.edgesByClass();
+            sampledCopy = copy;
+        }
+        return pace.linkStride(record, transfer, edgesByClass);
     }
 
     private boolean isLate() {
