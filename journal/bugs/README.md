@@ -475,6 +475,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## Backups, restores and upgrades
 
 - [Folders that an earlier release had restored lost edges early](restored-folders-got-newer-rules.md)
+- [A cluster that was restored without a site denied that site's batches](restore-without-a-site-denied-its-batches.md)
 - [A restore said that edges would leave on time, and some left late](restore-said-on-time.md)
 - [After a restore, an erased number stayed in the days](erasure-missed-the-days.md)
 - [A stopping node said that it was ready, and dropped its requests](stopping-node-said-it-was-ready.md)

@@ -39,7 +39,7 @@ No option helps if a duty has lost epochs that T has passed. Answers then includ
 
 **Tests.** In `LostLaneEndTest`, `statusNamesTheNodesAndAcceptingTheLossEndsTheWait` is unchanged. Whether it meets the bug depends on timing, and with today's it does not.
 So `epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere` keeps one duty behind on purpose, and fails without the fix. `aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp` is expected to fail.
-`emptyEpochsCanBeGivenUpAfterEveryNodeHasRestarted` holds the saved lulls, and `ReplicatedLogTest.aLostRecordKeepsNoReaderFromTheRecordsBeforeOrAfterIt` the readers. `LostLaneRecordsTest.anErasureThatIsGivenUpIsNotListedAsDone` once met that second case by chance, and now stops counting before the ledger begins that it loses.
+`emptyEpochsCanBeGivenUpAfterEveryNodeHasRestarted` holds the saved lulls, and `ReplicatedLogTest.aLostRecordKeepsNoReaderFromTheRecordsBeforeOrAfterIt` the readers. `LostRecordTest` holds the replay. `LostLaneRecordsTest.anErasureThatIsGivenUpIsNotListedAsDone` once met that second case by chance, and now stops counting before the ledger begins that it loses.
 
 The scene of a lost site and, 5 s later, one more lost disk ended in this wait in one of two runs. That disk had held the lane's third copy, and status named `accept-loss`, which the run did not try.
 

@@ -97,13 +97,26 @@ final class BatchLookup {
                         + " To be sure that it is saved, send it again");
     }
 
+    private static TercetException restored() {
+        return new TercetException(
+                ErrorCode.HISTORY_GONE,
+                "this batch may be in the backup from which the cluster was restored, which has no receipts."
+                        + " To be sure that it is saved, send it again");
+    }
+
     private Answer ask(String site, String producer, long sequence, long spentMillis) {
         ClusterRecord record = state.record();
+        BatchId batch = BatchId.of(producer, sequence);
+        // The backup's cluster may have had a site that this one lacks.
+        if (record.topology().sites().stream().noneMatch(some -> some.name().equals(site))
+                && (inherited.areIncomplete() || inherited.mayInclude(site, batch, sequence, false))) {
+            throw restored();
+        }
         LaneId id = new LaneId(
                 record.topology().site(site),
                 BatchId.laneOf(producer, sequence, record.settings().lanesPerSite()));
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis - spentMillis);
-        return ask(new Question(id, BatchId.of(producer, sequence), sequence), deadline);
+        return ask(new Question(id, batch, sequence), deadline);
     }
 
     /** See {@link Ingest#unlistedThrough}. The first epoch ends up to one epoch before the backup's watermark. */
@@ -160,10 +173,7 @@ final class BatchLookup {
         Answer answer = leadership.lane(question.lane).lookUp(question.batch, question.sequence, deadline);
         String site = state.record().topology().siteName(question.lane.site());
         if (answer.stamp == null && inherited.mayInclude(site, question.batch, question.sequence, true)) {
-            throw new TercetException(
-                    ErrorCode.HISTORY_GONE,
-                    "this batch may be in the backup from which the cluster was restored, which has no receipts."
-                            + " To be sure that it is saved, send it again");
+            throw restored();
         }
         if (answer.stamp == null && inherited.mayInclude(site, question.batch, question.sequence, false)) {
             long unlisted = Math.max(restoredThrough(), Objects.requireNonNullElse(answer.unlistedThrough, 0L));

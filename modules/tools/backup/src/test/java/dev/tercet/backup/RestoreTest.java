@@ -36,6 +36,7 @@ import dev.tercet.platform.Platform;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -1331,6 +1332,19 @@ class RestoreTest {
         backUpWithAges(_ -> {});
         restoreAnew();
         assertThat(catchThrowable(() -> stampOf("a", 5))).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+    }
+
+    @Test
+    void aClusterThatIsRestoredWithoutASiteDoesNotDenyItsBatches() {
+        startAll();
+        moment = Moment.atLeast(saveNamed(5));
+        backUpWithAges(_ -> {});
+        String renamed = Json.MAPPER.valueToTree(topology).toString().replace("\"a\"", "\"elsewhere\"");
+        topology = Json.read(renamed.getBytes(StandardCharsets.UTF_8), Topology.class);
+        restoreAnew();
+
+        assertThat(catchThrowable(() -> stampOf("a", 5))).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+        assertThatThrownBy(() -> stampOf("a", 6)).hasMessageContaining("no site named a");
     }
 
     private long saveNamed(long sequence) {
