@@ -34,9 +34,12 @@ final class CountingCost {
     record Measured(List<Epoch> recent, List<Epoch> graded) {
         static final Measured NOTHING = new Measured(List.of(), List.of());
 
-        /** That of the median entry of all time, which no passing trouble moves. It is 0 if unknown. */
-        double usualMillisPerEntry() {
-            return recent.size() < LEAST_EPOCHS ? 0 : median(graded);
+        /**
+         * What the cheapest tenth of all entries have cost, so neither a cold start nor the rounds of small epochs count. It
+         * is 0 if fewer have been measured than it is wanted for.
+         */
+        double millisPerEntryInBulk(long entries) {
+            return recent.size() < LEAST_EPOCHS || entriesOf(graded) < entries ? 0 : quantile(graded, 10);
         }
 
         /** Whether it is of notably more entries. */
@@ -94,7 +97,12 @@ final class CountingCost {
     }
 
     private static double median(Collection<Epoch> epochs) {
-        long cheaper = entriesOf(epochs) / 2;
+        return quantile(epochs, 2);
+    }
+
+    /** The cost below which one in so many entries lie. */
+    private static double quantile(Collection<Epoch> epochs, int oneIn) {
+        long cheaper = entriesOf(epochs) / oneIn;
         for (Epoch epoch : epochs.stream()
                 .sorted(Comparator.comparingDouble(Epoch::millisPerEntry))
                 .toList()) {
@@ -103,6 +111,6 @@ final class CountingCost {
                 return epoch.millisPerEntry;
             }
         }
-        throw new IllegalStateException("the entries have no median");
+        throw new IllegalStateException("there are no entries");
     }
 }

@@ -1,7 +1,6 @@
 package dev.tercet.closing;
 
 import dev.tercet.closing.AgeSurvey.Ask;
-import dev.tercet.closing.CountingCost.Measured;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.cluster.Hedge;
@@ -42,13 +41,17 @@ public final class PartCosts {
         return last.workMillis;
     }
 
-    /** What an entry has cost the slowest duty over its whole life, or 0 if that is unknown. A duty's parts are alike. */
-    public double usualMillisPerEntry() {
+    /** What each of so many entries of a part would cost the slowest duty, or 0 if that is unknown. A duty's parts are alike. */
+    public double millisPerEntryInBulk(long entries) {
         List<Part> parts = state.record().layout().allParts().stream()
                 .filter(part -> part.index() == 0)
                 .toList();
         return new FanOut(platform)
-                .each(parts, part -> leastOf(part, CostKeeper.MEASURED, Measured::usualMillisPerEntry)).stream()
+                        .each(
+                                parts,
+                                part -> leastOf(
+                                        part, CostKeeper.MEASURED, measured -> measured.millisPerEntryInBulk(entries)))
+                        .stream()
                         .flatMap(Optional::stream)
                         .reduce(0.0, Math::max);
     }

@@ -46,12 +46,12 @@ record ErasurePrice(Platform platform, ClusterState state, Answerer answerer, Pa
         long longest =
                 subscribers.stream().mapToLong(Subscriber::contacts).max().orElseThrow();
         double assumedNanos = intersectionNanos(longest, tuning.assumedContacts);
-        CompletableFuture<Double> measured = platform.scope().async(costs::usualMillisPerEntry);
+        int parts = state.record().layout().parts();
+        CompletableFuture<Double> measured = platform.scope().async(() -> costs.millisPerEntryInBulk(contacts / parts));
         double nanos =
                 awaitOr(platform.scope().async(() -> sampledNanos(subscribers, epoch, assumedNanos)), assumedNanos);
         long triangles = subscribers.stream().mapToLong(Subscriber::triangles).sum();
-        double entriesMillis =
-                2 * awaitOr(measured, 0) / state.record().layout().parts();
+        double entriesMillis = 2 * awaitOr(measured, 0) / parts;
         return contacts * Math.max(plainMillis, entriesMillis)
                 + (contacts * nanos + (double) triangles * tuning.triangleNanos) / 1e6 / machines();
     }
