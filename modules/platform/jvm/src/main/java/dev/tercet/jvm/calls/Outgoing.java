@@ -1,5 +1,6 @@
 package dev.tercet.jvm.calls;
 
+import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.platform.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -15,6 +16,7 @@ import java.util.function.IntConsumer;
  */
 final class Outgoing {
     private static final int WRITE_BYTES = 256 << 10;
+    private static final int FRAME_BYTES = Kind.HEAD_BYTES + Kind.MAX_BODY_BYTES;
     private static final byte[] NOTHING = {};
 
     private static final class Piece {
@@ -83,6 +85,10 @@ final class Outgoing {
         writeSoon();
     }
 
+    void markAsBulk() {
+        Tunnels.markAsBulk(channel);
+    }
+
     /** How many calls have something to send. */
     int calls() {
         return byCall.size();
@@ -111,7 +117,7 @@ final class Outgoing {
     private void write() {
         try {
             while (!byCall.isEmpty() && channel.isWritable()) {
-                int size = (int) Math.min(waitingBytes, WRITE_BYTES);
+                int size = (int) Math.min(waitingBytes, isNarrow() ? FRAME_BYTES : WRITE_BYTES);
                 ByteBuf out = channel.alloc().directBuffer(size, size);
                 fill(out);
                 countSent.accept(out.readableBytes());
@@ -122,6 +128,10 @@ final class Outgoing {
         } finally {
             isWriteDue = false;
         }
+    }
+
+    private boolean isNarrow() {
+        return channel.config().getWriteBufferHighWaterMark() < FRAME_BYTES;
     }
 
     private void fill(ByteBuf out) {

@@ -113,6 +113,7 @@ final class Served {
         if (handler.isStream()) {
             scope = scope.child();
             streamScope = scope;
+            endpoint.outgoing().markAsBulk();
         }
         taskScope = scope;
         scope.spawn(handler.rpc().name(), () -> {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelConfig;
 import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.local.LocalAddress;
 import java.net.SocketAddress;
 import java.util.function.Consumer;
@@ -19,11 +20,13 @@ import java.util.function.Consumer;
  */
 final class Pipe extends AbstractChannel {
     private static final ChannelMetadata METADATA = new ChannelMetadata(false);
+    private static final WriteBufferWaterMark NARROW = new WriteBufferWaterMark(1 << 10, 2 << 10);
 
     private final ChannelConfig config = new DefaultChannelConfig(this);
     private Pipe other = this;
     private boolean isClosed;
     private boolean isHeldBack;
+    private Runnable whenBulk = () -> {};
 
     private Pipe() {
         super(null);
@@ -40,6 +43,21 @@ final class Pipe extends AbstractChannel {
         far.pipeline().addLast(Tcp.initializer(program));
         thread.register(far);
         return near;
+    }
+
+    /** For the tunnel's end. */
+    void whenBulk(Runnable action) {
+        whenBulk = action;
+    }
+
+    /** For the program's end. */
+    void markAsBulk() {
+        other.whenBulk.run();
+    }
+
+    /** For the tunnel's end. On a narrow link, what waits here can neither be overtaken nor cancelled for seconds. */
+    void setNarrow(boolean isNarrow) {
+        other.config.setWriteBufferWaterMark(isNarrow ? NARROW : WriteBufferWaterMark.DEFAULT);
     }
 
     @Override

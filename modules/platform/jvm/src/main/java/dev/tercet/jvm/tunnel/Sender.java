@@ -1,6 +1,7 @@
 package dev.tercet.jvm.tunnel;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>On a link that is simply too narrow, everything is late and neither remedy helps. So resends are rationed, and
- * stripes are added quickly only while some full frames still arrive on time ({@link StripeCount}).
+ * stripes are added quickly only while some full frames still arrive on time ({@link StripeCount}). The
+ * {@link Brake} then limits what all stripes together have in flight.
  */
 final class Sender {
     interface Wire {
@@ -56,8 +58,11 @@ final class Sender {
         }
     }
 
-    /** @param aheadBytes what was in flight on its stripe once it was sent, itself included */
-    private record Copy(Piece piece, long sentMillis, int aheadBytes) {}
+    /**
+     * @param aheadBytes what was in flight on its stripe once it was sent, itself included
+     * @param allAheadBytes the same for all stripes
+     */
+    private record Copy(Piece piece, long sentMillis, int aheadBytes, int allAheadBytes) {}
 
     private static final class Stripe {
         final int index;
@@ -71,6 +76,8 @@ final class Sender {
         }
     }
 
+    final Brake brake;
+
     private final Wire wire;
     private final IntConsumer onResend;
     private final Map<Integer, Stripe> stripes = new TreeMap<>();
@@ -78,13 +85,15 @@ final class Sender {
     private final Deque<Piece> unacknowledged = new ArrayDeque<>();
     private final RoundTrips roundTrips = new RoundTrips();
     private final StripeCount count;
+    private int inFlightBytes;
     private long nextNumber;
     private long consumed;
     private long tickedMillis;
     private long resendBudgetBytes = MAX_RESEND_BUDGET_BYTES;
 
     /** @param onResend is told the size of each piece that is sent again */
-    Sender(Wire wire, IntConsumer onResend, long nowMillis) {
+    Sender(Wire wire, IntConsumer onResend, Brake.Link link, long nowMillis) {
+        this.brake = new Brake(link, nowMillis);
         this.onResend = onResend;
         this.wire = wire;
         this.tickedMillis = nowMillis;
@@ -140,6 +149,9 @@ final class Sender {
         if (resendLate(nowMillis)) {
             grow(nowMillis);
         }
+        if (brake.isOn()) {
+            sendWaiting(nowMillis);
+        }
     }
 
     /** Returns whether any piece was late. */
@@ -152,6 +164,7 @@ final class Sender {
                 if (stripe == null
                         || isStalled(stripe, nowMillis)
                         || roundTrips.showCongestion()
+                        || brake.isOn()
                         || piece.bytes() > resendBudgetBytes) {
                     break;
                 }
@@ -170,20 +183,31 @@ final class Sender {
     private void sendWaiting(long nowMillis) {
         while (!waiting.isEmpty() && nextNumber < consumed + Frame.WINDOW_FRAMES) {
             Stripe stripe = leastLoaded(nowMillis);
-            if (stripe == null) {
+            if (stripe == null || !brake.hasRoom(inFlightBytes, nowMillis)) {
                 return;
             }
-            Piece piece = new Piece(new Frame.Data(nextNumber++, waiting.removeFirst()), nowMillis);
+            Piece piece = new Piece(new Frame.Data(nextNumber++, takeWaiting(brake.pieceBytes())), nowMillis);
             unacknowledged.add(piece);
             earn(Math.ceilDiv(piece.bytes(), SENT_BYTES_PER_RESENT_BYTE));
             write(stripe, piece, nowMillis);
         }
     }
 
+    private byte[] takeWaiting(int mostBytes) {
+        byte[] payload = waiting.removeFirst();
+        if (payload.length <= mostBytes) {
+            return payload;
+        }
+        waiting.addFirst(Arrays.copyOfRange(payload, mostBytes, payload.length));
+        return Arrays.copyOf(payload, mostBytes);
+    }
+
     private void write(Stripe stripe, Piece piece, long nowMillis) {
+        brake.sent(nowMillis);
+        inFlightBytes += piece.bytes();
         piece.lastSentMillis = nowMillis;
         stripe.inFlightBytes += piece.bytes();
-        stripe.inFlight.add(new Copy(piece, nowMillis, stripe.inFlightBytes));
+        stripe.inFlight.add(new Copy(piece, nowMillis, stripe.inFlightBytes, inFlightBytes));
         wire.write(stripe.index, piece.data);
     }
 
@@ -191,9 +215,11 @@ final class Sender {
         Copy copy = stripe.inFlight.removeFirst();
         stripe.acknowledged++;
         stripe.inFlightBytes -= copy.piece.bytes();
+        inFlightBytes -= copy.piece.bytes();
         copy.piece.arrived = true;
         long tookMillis = Math.max(1, nowMillis - copy.sentMillis);
         roundTrips.add(tookMillis, nowMillis);
+        brake.arrived(copy.allAheadBytes, tookMillis, nowMillis);
         double allowedMillis = 2 * roundTrips.shortestMillis() + QUEUE_MILLIS;
         long carriedBytes = (long) (copy.aheadBytes * allowedMillis / tookMillis);
         stripe.windowBytes = Math.max(carriedBytes, tookMillis > allowedMillis ? MIN_WINDOW_BYTES : stripe.windowBytes);
@@ -203,9 +229,6 @@ final class Sender {
     }
 
     private void grow(long nowMillis) {
-        int inFlightBytes = stripes.values().stream()
-                .mapToInt(stripe -> stripe.inFlightBytes)
-                .sum();
         // One stripe beyond those that the load needs is there for resends.
         int enough = isFull() ? Frame.MAX_STRIPES : 2 + inFlightBytes / STRIPE_BYTES;
         count.growToward(enough, stripes.size(), nowMillis);

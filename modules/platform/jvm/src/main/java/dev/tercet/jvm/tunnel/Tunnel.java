@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
 final class Tunnel {
     static final long TICK_MILLIS = 20;
 
+    /** Gossip, small calls and a lane's entries may always have this much in flight, and streams get what is left. */
+    private static final int LEAST_URGENT_BYTES = 8 * Brake.PACKET_BYTES;
+
     private static final Logger LOG = LoggerFactory.getLogger(Tunnel.class);
 
     private final String site;
@@ -41,11 +44,15 @@ final class Tunnel {
      * @param site of the other end
      * @param onData runs after each piece that arrives, and may close this tunnel
      */
-    Tunnel(String site, Channel program, Runnable onData, IntConsumer onResend) {
+    Tunnel(String site, Channel program, Brake.Link link, Runnable onData, IntConsumer onResend) {
         this.site = site;
         this.program = program;
         this.onData = onData;
-        this.sender = new Sender(this::write, onResend, nowMillis());
+        this.sender = new Sender(this::write, onResend, link, nowMillis());
+        sender.brake.setLeastBytes(LEAST_URGENT_BYTES);
+        if (program instanceof Pipe pipe) {
+            pipe.whenBulk(() -> sender.brake.setLeastBytes(0));
+        }
         program.pipeline().addLast(new Handler<>(ByteBuf.class) {
             @Override
             protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
@@ -194,6 +201,9 @@ final class Tunnel {
         boolean hasRoom = false;
         for (Channel stripe : stripes.values()) {
             hasRoom |= stripe.isWritable();
+        }
+        if (program instanceof Pipe pipe) {
+            pipe.setNarrow(sender.brake.isOn());
         }
         program.config().setAutoRead(hasRoom && !sender.isFull());
     }

@@ -71,6 +71,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private final InetAddress ownAddress;
     private final Map<Target, InetSocketAddress> entrances = new ConcurrentHashMap<>();
     private final Map<String, LongAdder> resentBytes = new ConcurrentHashMap<>();
+    private final Map<String, Brake.Link> links = new HashMap<>();
     private final Map<Tunnel, Dialler> outgoing = new HashMap<>();
     private final Map<UUID, Tunnel> incoming = new HashMap<>();
     private volatile Consumer<Channel> calls = Channel::close;
@@ -83,6 +84,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
         ownSite = topology.siteName(topology.siteOf(node));
         ownAddress = Listening.isEverywhere() ? InetAddress.getLoopbackAddress() : InetAddress.getByName(self.host());
         topology.sites().forEach(site -> resentBytes.put(site.name(), new LongAdder()));
+        topology.sites().forEach(site -> links.put(site.name(), new Brake.Link()));
     }
 
     public static Tunnels listen(Topology topology, String node, Counters counters) throws IOException {
@@ -137,6 +139,13 @@ public final class Tunnels implements Addresses, AutoCloseable {
     /** From now on, the program sets up this end of each tunnel that another node opens for calls. */
     public void handCallsTo(Consumer<Channel> program) {
         calls = program;
+    }
+
+    /** What the program writes gives way on a narrow link from now on, if it goes into a tunnel. Only its thread may call this. */
+    public static void markAsBulk(Channel program) {
+        if (program instanceof Pipe pipe) {
+            pipe.markAsBulk();
+        }
     }
 
     /** The bytes that were late and sent a second time, by the name of the receiving site. */
@@ -227,7 +236,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private Tunnel newTunnel(String site, Channel program) {
         // The site's name may come from a stranger, so it must not make the map grow.
         LongAdder resent = resentBytes.getOrDefault(site, new LongAdder());
-        return new Tunnel(site, program, this::frameArrived, bytes -> {
+        return new Tunnel(site, program, links.getOrDefault(site, new Brake.Link()), this::frameArrived, bytes -> {
             resent.add(bytes);
             counters.increment(Counter.TUNNEL_RESENDS);
         });

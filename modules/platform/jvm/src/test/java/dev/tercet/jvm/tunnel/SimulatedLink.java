@@ -22,7 +22,8 @@ final class SimulatedLink {
     private long linkFreeMillis;
 
     long resentBytes;
-    final Sender sender = new Sender(this::transmit, bytes -> resentBytes += bytes, 0);
+    long deliveredBytes;
+    final Sender sender = new Sender(this::transmit, bytes -> resentBytes += bytes, new Brake.Link(), 0);
     final Receiver receiver = new Receiver(this::deliver);
     final List<Long> delaysMillis = new ArrayList<>();
     int stripes = 1;
@@ -49,6 +50,10 @@ final class SimulatedLink {
                 tick(framesPerTick);
             }
         }
+    }
+
+    long queueMillis() {
+        return Math.max(0, linkFreeMillis - nowMillis);
     }
 
     int sentFrames() {
@@ -83,11 +88,15 @@ final class SimulatedLink {
     }
 
     private void deliver(byte[] payload) {
-        int number = ByteBuffer.wrap(payload).getInt();
-        if (number != delaysMillis.size()) {
-            throw new AssertionError("piece " + number + " came in place of " + delaysMillis.size());
+        // A brake cuts what is sent into smaller pieces.
+        if (deliveredBytes % Frame.MAX_PAYLOAD_BYTES == 0) {
+            int number = ByteBuffer.wrap(payload).getInt();
+            if (number != delaysMillis.size()) {
+                throw new AssertionError("piece " + number + " came in place of " + delaysMillis.size());
+            }
+            delaysMillis.add(nowMillis - sentMillis.get(number));
         }
-        delaysMillis.add(nowMillis - sentMillis.get(number));
+        deliveredBytes += payload.length;
         if (programReads) {
             receiver.consumed();
         }
