@@ -6,6 +6,7 @@ The testers, reviewers and developers in these pages were language models. The c
 
 ## The newest decisions
 
+- [narrow-sites](narrow-sites.md): a brake that keeps a link's queue short, and a site that has no way round.
 - [erasure-price](erasure-price.md): what a hub's departures cost, and how erasures share each step.
 - [where-time-goes](where-time-goes.md): each step of an epoch at the real size, beside its limit, and what stands in the way.
 - [real-size](real-size.md#ten-machines-and-forty-after-the-redesign): why ten and forty machines are no faster than before.

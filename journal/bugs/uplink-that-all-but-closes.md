@@ -12,8 +12,8 @@ Bytes that have been sent stay in the link's queue, and a withdrawn batch is sen
 We also measured what a quicker gate could do, by stopping the test's load at a set time after the links had narrowed. T's worst age was 8.5 s if it stopped after one round trip of 40 ms, and 21.7 s after two.
 So a lane would have to stop whenever one confirmation is a round trip late, and between more distant sites even that would be too late.
 
-**At 0.5 Mbit/s it does not recover.** The test had looked only at the first 25 s. Run on without any load, T stood at the moment of the narrowing for 42 minutes, and was fresh 1.4 s after the links had returned.
+**At 0.5 Mbit/s it did not recover.** The test had looked only at the first 25 s. Run on without any load, T stood at the moment of the narrowing for 42 minutes, and was fresh 1.4 s after the links had returned.
 Only twelve batches were missing, which take 20 s on such a link. One other site had them after about 20 minutes, and the third never. The lane called itself redundant meanwhile, and in the end named no laggard.
-The cause is not traced. A chunk of 1 MB needs 16 s there, while a reader judges its route over at most 12 s and loses what was in flight when it changes, so it may never finish one.
+Readers kept changing to routes that were as narrow, and lost what was in flight each time. They [now stay](../narrow-sites.md#no-way-round), and T moves on.
 
-**Test.** `NarrowUplinkTest.aLinkThatNarrowsToAnEightiethOfItsTrafficLeavesTFresh` and `onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow` are expected to fail.
+**Test.** `NarrowUplinkTest.aLinkThatNarrowsToAnEightiethOfItsTrafficLeavesTFresh` is expected to fail. `onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow` passes.

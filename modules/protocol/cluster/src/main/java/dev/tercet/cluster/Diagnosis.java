@@ -55,6 +55,7 @@ public final class Diagnosis {
         return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis)
                         || hasLeaderlessLane()
                         || waitsForAnotherSitesLane()
+                        || isAnotherSiteHemmedIn()
                 ? Kind.ROLE
                 : Kind.SLOW;
     }
@@ -97,6 +98,12 @@ public final class Diagnosis {
         long awaitedMillis = Math.min(dueMillis, state.watermarkMillis() + clusterTuning.publishingGapMillis);
         return sealedMillis(state.site()) >= dueMillis
                 && IntStream.range(0, state.record().sites()).anyMatch(site -> sealedMillis(site) < awaitedMillis);
+    }
+
+    /** See {@link LinkHealth#isHemmedIn}. */
+    public boolean isAnotherSiteHemmedIn() {
+        return !links.isHemmedIn(state.site())
+                && IntStream.range(0, state.record().sites()).anyMatch(links::isHemmedIn);
     }
 
     /** The stamp through which all lanes of the site are sealed. */

@@ -84,6 +84,7 @@ public final class LinkHealth {
     /**
      * The ways to another site, best first: those without a slow link, and of those the shortest. If all have failed,
      * the one that did so longest ago comes first. The direct route is left out only if it is down and there is another.
+     * It is the only one if either end is {@linkplain #isHemmedIn hemmed in}, since a detour would load another narrow link twice.
      */
     public List<Route> routes(int to) {
         int here = state.site();
@@ -94,6 +95,9 @@ public final class LinkHealth {
                         via -> topology().roundTripMs(here, via) + topology().roundTripMs(via, to)))
                 .toList();
         boolean hasDirect = isUpAtBothEnds(here, to) || thirdSites.isEmpty();
+        if (hasDirect && (isHemmedIn(here) || isHemmedIn(to))) {
+            return List.of(new Route(to, failedAtMillis(to, to)));
+        }
         return Stream.concat(hasDirect ? Stream.of(to) : Stream.empty(), thirdSites.stream())
                 .map(next -> new Route(next, failedAtMillis(to, next)))
                 .sorted(Comparator.comparingLong(Route::failedAtMillis)
@@ -163,6 +167,30 @@ public final class LinkHealth {
     }
 
     /**
+     * Whether the site can be reached only over slow links, while other sites have a sound one between them. No way round
+     * helps then, and only sending less does.
+     */
+    public boolean isHemmedIn(int site) {
+        ClusterRecord record = state.record();
+        boolean hasSlowLink = false;
+        boolean othersAreSound = false;
+        for (int one = 0; one < record.sites(); one++) {
+            for (int other = one + 1; other < record.sites(); other++) {
+                boolean isOwn = one == site || other == site;
+                if ((isOwn || !othersAreSound) && !record.isRetired(one) && isUpAtBothEnds(one, other)) {
+                    boolean isSound = !isSlow(one, other);
+                    if (isOwn && isSound) {
+                        return false;
+                    }
+                    hasSlowLink |= isOwn;
+                    othersAreSound |= isSound;
+                }
+            }
+        }
+        return hasSlowLink && othersAreSound;
+    }
+
+    /**
      * For sorting sites that a log could write to: {@link #NEVER} if nothing speaks against the direct link, and higher
      * the more recently it failed. The death of the node whose write failed clears the link of suspicion.
      */
@@ -205,7 +233,9 @@ public final class LinkHealth {
     public boolean isStranded(String node) {
         ClusterRecord record = state.record();
         int broken = brokenSites(node);
+        // Behind narrow links, pings are lost by chance, and every node of the site is as badly off.
         return broken >= Math.min(2, record.sites() - record.retired().size() - 1)
+                && !isHemmedIn(topology().siteOf(node))
                 && peers.liveNodes(topology().siteOf(node)).stream().anyMatch(other -> brokenSites(other) < broken);
     }
 

@@ -114,6 +114,13 @@ final class Routes {
         return !best().orElse(route).equals(route);
     }
 
+    /** Whether the best route has no link that is known to be slow. Otherwise it may be no wider than any other. */
+    boolean hasSoundRoute() {
+        return best().filter(route -> !beginsWithSlowLink(route)
+                        && (route.role != Pull.Role.RELAY || !links.isSlow(route.site, route.fromSite)))
+                .isPresent();
+    }
+
     /** To be called whenever the route has moved the cursor. */
     void advanced(Route route, long newCursor) {
         cursor = newCursor;

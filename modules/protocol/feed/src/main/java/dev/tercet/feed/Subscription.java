@@ -136,7 +136,7 @@ final class Subscription {
                 route.role(),
                 route.role() == Pull.Role.RELAY ? route.fromSite() : FeedSource.NO_SITE,
                 byReference ? site : FeedSource.NO_SITE,
-                routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE,
+                pieceBytes(route),
                 burst.bytes());
         long reviewedMillis = scheduler.monotonicMillis();
         long reviewedCursor = cursor;
@@ -172,8 +172,9 @@ final class Subscription {
                     reportSlow(route, "too slow");
                 }
                 // Leaving now would mean fetching a large epoch all over again, by a route that may be no wider.
-                boolean finishesEpoch =
-                        pieces.isMidEpoch() && !advances && now - advancedMillis < tuning.maxThroughputMillis;
+                boolean finishesEpoch = pieces.isMidEpoch()
+                        && !advances
+                        && (now - advancedMillis < tuning.maxThroughputMillis || !routes.hasSoundRoute());
                 long unreviewedMillis = now - reviewedMillis;
                 boolean keepsPace = advances && (cursor - reviewedCursor + 1) * epochMillis >= unreviewedMillis;
                 if (unreviewedMillis >= (keepsPace ? tuning.calmReviewMillis : tuning.reviewMillis) && !finishesEpoch) {
@@ -187,6 +188,13 @@ final class Subscription {
                 }
             }
         }
+    }
+
+    private int pieceBytes(Routes.Route route) {
+        if (!routes.crossesWan(route)) {
+            return Integer.MAX_VALUE;
+        }
+        return routes.beginsWithSlowLink(route) ? tuning.slowLinkPieceBytes : tuning.pieceBytes;
     }
 
     private Chunk next(Network.Inbound<Chunk> stream, Routes.Route route) {
@@ -236,7 +244,9 @@ final class Subscription {
     }
 
     private boolean isReplaced(Routes.Route route, long silentMillis) {
-        boolean isOverSlowLink = silentMillis >= tuning.slowLinkSilenceMillis && routes.beginsWithSlowLink(route);
+        boolean isOverSlowLink = silentMillis >= tuning.slowLinkSilenceMillis
+                && routes.beginsWithSlowLink(route)
+                && routes.hasSoundRoute();
         return (isOverSlowLink
                         || !routes.isAlive(route)
                         || routes.isSuperseded(route)

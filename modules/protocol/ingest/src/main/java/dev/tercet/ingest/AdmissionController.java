@@ -41,7 +41,7 @@ final class AdmissionController {
         SITE_OUT,
         /** T is stalled by a lost node or a missing role, and is young. */
         NODE_OUT,
-        /** T is older than promised. */
+        /** T is older than promised, or stands still beside a site with narrow links. */
         STALE,
         /** T is still young enough for a failover to explain it. */
         YOUNG,
@@ -93,6 +93,7 @@ final class AdmissionController {
     private boolean isSiteMissing;
     private boolean mayBeOutage;
     private boolean countsOn;
+    private boolean isAnotherSiteHemmedIn;
     private double sitesLeft = 1;
     private int usualBusyPercent;
     private long periodStartMillis;
@@ -114,7 +115,8 @@ final class AdmissionController {
     void observe(long newLagMillis, Stall stall) {
         lagMillis = newLagMillis;
         isSiteMissing = stall == Stall.SITE;
-        boolean stale = lagMillis >= staleMillis;
+        // No overload makes only one site's links look slow, so that fault is believed at once.
+        boolean stale = lagMillis >= staleMillis || (isAnotherSiteHemmedIn && stall == Stall.ROLE);
         boolean young = lagMillis < tuning.failoverMillis;
         boolean outage = stall == Stall.SITE || (stall == Stall.ROLE && stale);
         mayBeOutage = !young && (stall == Stall.SITE || stall == Stall.ROLE);
@@ -149,6 +151,10 @@ final class AdmissionController {
     /** Whether counting goes on without a missing site. Its speed can then be seen, and need not be guessed. */
     void setCountsOn(boolean value) {
         countsOn = value;
+    }
+
+    void setAnotherSiteHemmedIn(boolean value) {
+        isAnotherSiteHemmedIn = value;
     }
 
     /** The share of the sites that are within reach. A retirement gives them the work of the others too. */

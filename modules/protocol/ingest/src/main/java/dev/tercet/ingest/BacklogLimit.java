@@ -36,6 +36,7 @@ final class BacklogLimit {
 
     private long grantedUntilMillis;
     private long lastWatermark;
+    private boolean isHemmedIn;
 
     /** The least that T has trailed a new batch. It is the time of the way, which no load explains. */
     private long wayMillis;
@@ -81,11 +82,18 @@ final class BacklogLimit {
             // T waits for a new leader's takeover, which says nothing of its speed.
             grantedUntilMillis = Math.max(grantedUntilMillis, nowMillis + tuning.caughtUpMillis);
         }
-        double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
+        double backlogMillis = isHemmedIn
+                ? tuning.caughtUpMillis
+                : share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
         long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + 2 * overdueMillis);
         double perMilli = (double) (newestCounted.admitted - newestCounted.counted) / measuredMillis;
         limit = Math.max((long) (perMilli * backlogMillis), recovery.records(nowMillis, overdueMillis));
         pace.observe(nowMillis, limit(nowMillis) - backlog() + (long) (perMilli * tuning.paceMillis));
+    }
+
+    /** A lane behind narrow links holds less than any other, so that it is full before they are. T waits for it alone. */
+    void setHemmedIn(boolean value) {
+        isHemmedIn = value;
     }
 
     /** Whether records that waited so long have hardly delayed T. */

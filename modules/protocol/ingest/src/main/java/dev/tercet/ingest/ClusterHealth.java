@@ -56,6 +56,7 @@ final class ClusterHealth {
     private long nodeLostUntilMillis = Long.MIN_VALUE;
     private long savingUntilMillis = Long.MIN_VALUE;
     private long nothingMissingMillis;
+    private boolean isHemmedIn;
     private LongSupplier roomBytes = () -> 0;
 
     ClusterHealth(Platform platform, ClusterState state, Peers peers, LinkHealth links, Diagnosis diagnosis) {
@@ -106,6 +107,8 @@ final class ClusterHealth {
         throughput.observe(nowMillis, counted.epoch(), isTypical);
         advance.observe(lagMillis(), throughput.held(), reports);
         epochBudget = findEpochBudget();
+        isHemmedIn = links.isHemmedIn(state.site());
+        controller.setAnotherSiteHemmedIn(diagnosis.isAnotherSiteHemmedIn());
         controller.observe(lagMillis() - counted.aheadMillis(), stall(reports, nowMillis));
         controller.setCountsOn(counted.isPastFrozenT());
         controller.setSitesLeft(sitesLeft());
@@ -184,6 +187,11 @@ final class ClusterHealth {
                 || LaneId.all(state.record()).stream()
                         .flatMap(id -> id.lastReport(peers).stream())
                         .anyMatch(lane -> lane.report().sealed() < dueEpoch);
+    }
+
+    /** See {@link LinkHealth#isHemmedIn}. */
+    boolean isHemmedIn() {
+        return isHemmedIn;
     }
 
     /** Whether this site has saved a batch so lately that it need not take another for ingest to go on. */

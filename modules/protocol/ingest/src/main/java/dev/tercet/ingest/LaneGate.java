@@ -32,6 +32,7 @@ final class LaneGate {
     private final AdmissionTuning tuning;
     private final long newUntilMillis;
     private final long safeBytes;
+    private final ClusterHealth health;
     private final AdmissionController controller;
     private final Throughput throughput;
     private final Advance advance;
@@ -86,6 +87,7 @@ final class LaneGate {
             EpochLimit epochLimit) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
+        this.health = health;
         this.controller = health.controller;
         this.throughput = health.throughput;
         this.advance = health.advance;
@@ -194,6 +196,7 @@ final class LaneGate {
         boolean isFull = controller.isRefusing() || backlog.isPaced(nowMillis);
         long overdueMillis = isFull ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
         boolean isWanted = controller.isRefusing() || !queue.isEmpty();
+        backlog.setHemmedIn(health.isHemmedIn());
         backlog.observe(nowMillis, watermark, throughput.shareOfBusiest(id), overdueMillis, isWanted);
         if (!controller.hasAllowance() && stillMillis < tuning.stalledMillis) {
             wasOverloaded = backlog.isOverloaded(nowMillis);

@@ -112,7 +112,6 @@ class NarrowUplinkTest {
 
     /** What was stamped after the narrowing takes 20 s on such a link. Only some timings show the bug. */
     @Test
-    @KnownBug(page = "uplink-that-all-but-closes", failsWith = "T catches up")
     void onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow() {
         for (int seed = 1; seed <= 8; seed++) {
             try (Cluster cluster = wide(seed)) {

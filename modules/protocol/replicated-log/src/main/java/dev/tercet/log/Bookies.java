@@ -136,9 +136,9 @@ final class Bookies {
         }
     }
 
-    /** It grows when one pair after another is slow, since moving again would only send the same bytes again. */
+    /** It grows when one pair after another is slow, or all links are, since moving would only send the same bytes again. */
     long timeoutMillis() {
-        return Math.max(tuning.slowMillis, failures.millis());
+        return links.isHemmedIn(state.site()) ? tuning.maxSlowMillis : Math.max(tuning.slowMillis, failures.millis());
     }
 
     /** How often the {@link Bookmark} is moved. A large cluster has many logs, and does so less often. */
