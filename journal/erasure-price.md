@@ -27,7 +27,7 @@ We had guessed that reading the hub's whole row in each step mattered. It was no
 
 `ErasurePrice` adds up three things.
 
-- **The entries**, at what the cheapest tenth of all its entries have cost the slowest duty, and at least 4 µs an edge. This is what makes it the price on *this* cluster. We first took the median. On a preloaded graph that had seen only a minute of light load, that was 0.4 ms of rounds and cold code, and the hub of 1.2 million was given 47 minutes. So the figure also counts only if it rests on as many entries as the erasure has.
+- **The entries**, at what the cheapest tenth of all its entries have cost the slowest part, and at least 4 µs an edge. This is what makes it the price on *this* cluster. We first took the median. On a preloaded graph that had seen only a minute of light load, that was 0.4 ms of rounds and cold code, and the hub of 1.2 million was given 47 minutes. So the figure also counts only if it rests on as many entries as the erasure has.
 - **The intersections**, from the lengths of 256 contacts' rows. A search counts 1 µs, and reading a number 10 ns if that is less. They are divided among the machines of the smallest site.
 - **The triangles**, at 100 ns each. They are known exactly, and so make up for a sample that has missed a dense core.
 

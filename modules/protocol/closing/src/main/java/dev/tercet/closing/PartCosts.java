@@ -41,11 +41,9 @@ public final class PartCosts {
         return last.workMillis;
     }
 
-    /** What each of so many entries of a part would cost the slowest duty, or 0 if that is unknown. A duty's parts are alike. */
+    /** What each of so many entries would cost the slowest part, or 0 if that is unknown. */
     public double millisPerEntryInBulk(long entries) {
-        List<Part> parts = state.record().layout().allParts().stream()
-                .filter(part -> part.index() == 0)
-                .toList();
+        List<Part> parts = state.record().layout().allParts();
         return new FanOut(platform)
                         .each(
                                 parts,
