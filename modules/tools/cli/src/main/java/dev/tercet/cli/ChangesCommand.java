@@ -14,11 +14,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,9 +82,10 @@ final class ChangesCommand implements Callable<Void> {
     private interface Round {
         /**
          * @param since null for a snapshot
-         * @return false if a snapshot was needed, and its end had left the history
+         * @param ends gives the present position, which stays in the history only for a while
+         * @return the round's end, or nothing if a snapshot was needed and that had left the history
          */
-        boolean run(@Nullable FeedPosition since, FeedPosition end);
+        Optional<FeedPosition> run(@Nullable FeedPosition since, Supplier<FeedPosition> ends);
     }
 
     @Override
@@ -110,7 +114,7 @@ final class ChangesCommand implements Callable<Void> {
                 follow(
                         cluster,
                         asked,
-                        (since, end) -> print(feed, sink, since, end),
+                        (since, ends) -> Optional.of(ends.get()).filter(end -> print(feed, sink, since, end)),
                         _ -> true,
                         end -> learnReader(feed, sink, end));
             }
@@ -121,7 +125,7 @@ final class ChangesCommand implements Callable<Void> {
             FeedPosition first = own.isEmpty() || "0".equals(after)
                     ? null
                     : notLaterThan(asked, new FeedPosition(own.getAsLong(), cluster.name()));
-            follow(cluster, first, (since, end) -> publish(feed, sink, since, end), sink::endRound, _ -> {});
+            follow(cluster, first, (since, ends) -> publish(feed, sink, since, ends), sink::endRound, _ -> {});
         }
     }
 
@@ -150,9 +154,9 @@ final class ChangesCommand implements Callable<Void> {
         int spoiltRounds = 0;
         for (FeedPosition since = first; ; ) {
             long startNanos = System.nanoTime();
-            FeedPosition end = ChangeFeed.nextPosition(client);
-            requireSame(cluster, end);
-            if (!round.run(since, end)) {
+            FeedPosition end = round.run(since, () -> requireSame(cluster, ChangeFeed.nextPosition(client)))
+                    .orElse(null);
+            if (end == null) {
                 if (++spoiltRounds == MOST_SPOILT_ROUNDS) {
                     throw new TercetException(
                             ErrorCode.HISTORY_GONE,
@@ -186,12 +190,13 @@ final class ChangesCommand implements Callable<Void> {
         }
     }
 
-    private static void requireSame(Operations.Identity cluster, FeedPosition end) {
+    private static FeedPosition requireSame(Operations.Identity cluster, FeedPosition end) {
         if (!cluster.name().equals(end.cluster())) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "another cluster now answers at this address, so the feed must begin again with a snapshot");
         }
+        return end;
     }
 
     /** A local answer will not do, since it may be older than the rows of a round that was cut short. */
@@ -244,14 +249,22 @@ final class ChangesCommand implements Callable<Void> {
         }
     }
 
-    private boolean publish(ChangeFeed feed, ChangeTopic sink, @Nullable FeedPosition since, FeedPosition end) {
-        if (since == null || !catchUp(feed, since, end, sink::send)) {
-            if (since != null) {
-                noteSnapshot(since);
+    /** Before a snapshot the whole topic is read, which can take hours. So its end is chosen only after that. */
+    private Optional<FeedPosition> publish(
+            ChangeFeed feed, ChangeTopic sink, @Nullable FeedPosition since, Supplier<FeedPosition> ends) {
+        if (since != null) {
+            FeedPosition end = ends.get();
+            if (catchUp(feed, since, end, sink::send)) {
+                return Optional.of(end);
             }
-            return withinHistory(() -> sink.overwrite(rows -> feed.snapshot(end, rows)));
+            noteSnapshot(since);
         }
-        return true;
+        CompletableFuture<FeedPosition> end = new CompletableFuture<>();
+        boolean isWhole = withinHistory(() -> sink.overwrite(rows -> {
+            end.complete(ends.get());
+            feed.snapshot(end.join(), rows);
+        }));
+        return isWhole ? Optional.of(end.join()) : Optional.empty();
     }
 
     private static boolean catchUp(ChangeFeed feed, FeedPosition since, FeedPosition end, Consumer<long[][]> sink) {

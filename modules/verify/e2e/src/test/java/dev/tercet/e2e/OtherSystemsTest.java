@@ -16,6 +16,7 @@ import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -70,6 +71,7 @@ class OtherSystemsTest {
             grow(10);
             jsonResumesAndSaysWhenItCannot();
             aTopicResumesByItself(broker);
+            aSnapshotsWatermarkIsChosenOnceTheTopicHasBeenRead(broker);
             ChangeTopicChecks.runAll(broker);
             lookUpsGoOnWhenTheirNodeDies();
         }
@@ -153,6 +155,23 @@ class OtherSystemsTest {
                             .get("cleanup.policy")
                             .value())
                     .isEqualTo("compact");
+        }
+    }
+
+    /** Each fetch waits for more bytes than the topic has, so reading its three partitions takes 15 s or more. */
+    private void aSnapshotsWatermarkIsChosenOnceTheTopicHasBeenRead(Broker broker) throws Exception {
+        Path slow = Files.writeString(
+                folder.resolve("slow.properties"), "fetch.min.bytes=10000000\nfetch.max.wait.ms=5000\n");
+        try (Program feed = changes(
+                "--to-kafka=counts",
+                "--bootstrap-server=" + broker.address(),
+                "--kafka-config=" + slow,
+                "--once",
+                "--json",
+                "--after=1000@" + operator.identity().name())) {
+            feed.awaitLog("new snapshot");
+            long meanwhile = operator.save(null, 0, new Edges(0)).stamp();
+            assertThat(feed.json(JsonNode.class).get("watermark").asLong()).isGreaterThanOrEqualTo(meanwhile);
         }
     }
 
