@@ -71,6 +71,22 @@ public interface Privacy {
         }
     }
 
+    /**
+     * A page of the list, for a producer that sends records again.
+     *
+     * @param through see {@link #renewReplay}. Only the last page's counts
+     * @param last when the page's last erasure was done, or 0 if it has none
+     * @param page it has no orders, and an empty salt, for a token that may not learn who was erased
+     */
+    record Check(long through, long last, OrderPage page) {
+        public static Check of(long through, OrderPage page, boolean mayRead) {
+            return new Check(
+                    through,
+                    page.erasures.stream().mapToLong(Order::done).max().orElse(0),
+                    mayRead ? page : new OrderPage("", page.complete, List.of(), page.next));
+        }
+    }
+
     /** @param through it has nothing of a number whose erasure was done by this stamp; 0 if that is not known */
     record Holder(String node, String what, long through) {}
 
@@ -102,6 +118,12 @@ public interface Privacy {
      * @param cursor null for the first page of the cluster's own. See also {@link #inheritedCursor}.
      */
     OrderPage erasures(long since, @Nullable String cursor);
+
+    /**
+     * Returns a stamp some seconds ahead. A batch with that stamp or an earlier one undoes no acknowledged erasure, apart
+     * from those that the list shows after this call.
+     */
+    long renewReplay();
 
     /** Asks every node. */
     Purge purge();

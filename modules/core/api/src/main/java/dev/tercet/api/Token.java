@@ -1,5 +1,6 @@
 package dev.tercet.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param issues the latest that its signer knew of, oldest first. Each operator's token begins an issue, which is named by
  *     its id, so a token that names one is younger whatever its date. Null for a sign-in, and for a token that a release
  *     before format 11 has signed or listed.
+ * @param checksErasures whether it may read the list of erasures, so as to leave those numbers out of a replay
  */
 public record Token(
         String id,
@@ -25,7 +27,8 @@ public record Token(
         @Nullable Long expires,
         @Nullable Long recordsPerDay,
         @Nullable Long mark,
-        @Nullable List<String> issues) {
+        @Nullable List<String> issues,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksErasures) {
     /** A token names so many issues at most. */
     public static final int MAX_ISSUES = 16;
 
@@ -52,8 +55,21 @@ public record Token(
         this(id, name, role, issued, expires, recordsPerDay, mark, null);
     }
 
+    /** A token that may not check erasures. */
+    public Token(
+            String id,
+            String name,
+            Role role,
+            long issued,
+            @Nullable Long expires,
+            @Nullable Long recordsPerDay,
+            @Nullable Long mark,
+            @Nullable List<String> issues) {
+        this(id, name, role, issued, expires, recordsPerDay, mark, issues, false);
+    }
+
     public Token withIssues(@Nullable List<String> others) {
-        return new Token(id, name, role, issued, expires, recordsPerDay, mark, others);
+        return new Token(id, name, role, issued, expires, recordsPerDay, mark, others, checksErasures);
     }
 
     public boolean beginsAnIssue() {

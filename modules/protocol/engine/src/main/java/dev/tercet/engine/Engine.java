@@ -128,6 +128,7 @@ public final class Engine {
                                 new ErasureBookings(platform, Pace.stepMillis(state.record()))),
                         alerting.alerts(),
                         erasures,
+                        new ReplayLease(platform, membership.clock()),
                         membership.state().record().settings()),
                 new InheritedErasures(platform, state.record()),
                 purges,

@@ -14,6 +14,7 @@ import java.util.List;
 /**
  * Carries out an operator's erasure: in a lane, which reaches the graphs and tallies, in the alerts, and in the list.
  * Once the lane has it, the rest follows even if this node dies: see {@link InterruptedErasures}.
+ * While a replay may have a batch on the way that would undo it, it is made once more: see {@link ReplayLease}.
  */
 record Eraser(
         Platform platform,
@@ -22,7 +23,10 @@ record Eraser(
         ErasureSteps stepCount,
         Alerts alerts,
         ErasureList list,
+        ReplayLease replays,
         Settings settings) {
+    private record Listed(Privacy.Receipt receipt, long savedMillis) {}
+
     Privacy.Receipt erase(List<Long> given) {
         long takenUpMillis = platform.scheduler().monotonicMillis();
         List<Long> numbers = given.stream().distinct().toList();
@@ -30,6 +34,23 @@ record Eraser(
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "an erasure takes 1 to " + Privacy.MAX_NUMBERS + " numbers");
         }
+        Listed last = carryOut(numbers, takenUpMillis);
+        try {
+            for (long through = replays.through(); last.receipt.stamp() < through; ) {
+                replays.awaitEnd(through);
+                last = carryOut(numbers, takenUpMillis);
+            }
+        } catch (TercetException e) {
+            throw new TercetException(
+                    ErrorCode.IN_DOUBT, "the erasure is saved, but a replay may have undone it: " + e.getMessage());
+        }
+        // Lanes may give one stamp to a whole step, and a record that is sent after the reply should count.
+        long waitedMillis = platform.scheduler().monotonicMillis() - last.savedMillis;
+        platform.scheduler().sleep(Math.max(0, settings.stampOf(settings.stepEpochs()) - waitedMillis));
+        return last.receipt;
+    }
+
+    private Listed carryOut(List<Long> numbers, long takenUpMillis) {
         String salt;
         ErasureSteps.Timetable timetable;
         try {
@@ -66,9 +87,6 @@ record Eraser(
                     ErrorCode.IN_DOUBT,
                     "the erasure is saved, but may not have reached its list or the alerts yet: " + e.getMessage());
         }
-        // Lanes may give one stamp to a whole step, and a record that is sent after the reply should count.
-        long waitedMillis = platform.scheduler().monotonicMillis() - savedMillis;
-        platform.scheduler().sleep(Math.max(0, settings.stampOf(settings.stepEpochs()) - waitedMillis));
-        return new Privacy.Receipt(order.stamp(), steps == 1 ? null : order.done());
+        return new Listed(new Privacy.Receipt(order.stamp(), steps == 1 ? null : order.done()), savedMillis);
     }
 }

@@ -23,6 +23,11 @@ record PrivacyDesk(Eraser eraser, InheritedErasures inherited, Purges purges, Re
     }
 
     @Override
+    public long renewReplay() {
+        return eraser.replays().renew();
+    }
+
+    @Override
     public Purge purge() {
         return purges.purge();
     }

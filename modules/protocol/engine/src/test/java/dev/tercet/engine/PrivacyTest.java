@@ -71,6 +71,36 @@ class PrivacyTest {
         }
     }
 
+    /** The replay has found the list empty, and its batch comes at the last moment that its lease allows. */
+    @Test
+    void aReplaysBatchThatIsOnItsWayUndoesNoErasure() {
+        try (Cluster cluster = cluster(0)) {
+            count(cluster, save(cluster, Edges.wrap(ERASED, 100)));
+            long through = cluster.call("b-1", engine -> engine.privacy().renewReplay());
+            Privacy atA = cluster.call("a-1", Engine::privacy);
+            CompletableFuture<Privacy.Receipt> erasure =
+                    cluster.world.machine("a-1").platform().scope().async(() -> atA.erase(List.of(ERASED)));
+            cluster.world.runFor(through - 1_500 - cluster.world.nowMillis());
+            Ingest.Batch replay = new Ingest.Batch(null, 0, Edges.wrap(ERASED, 100)).withNotAfter(through);
+            long replayed =
+                    cluster.call("b-1", engine -> engine.ingest().save(replay)).stamp();
+            assertThat(cluster.world.runUntil(erasure::isDone, 10_000)).isTrue();
+
+            assertThat(count(cluster, Math.max(replayed, erasure.join().stamp()))
+                            .edges())
+                    .isZero();
+            assertThat(count(cluster, save(cluster, Edges.wrap(ERASED, 101))).edges())
+                    .isOne();
+            int orders = privacy(cluster, privacy -> privacy.erasures(0, null))
+                    .erasures()
+                    .size();
+            privacy(cluster, privacy -> privacy.erase(List.of(ERASED)));
+            assertThat(privacy(cluster, privacy -> privacy.erasures(0, null)).erasures())
+                    .as("once the lease has ended, an erasure is made only once")
+                    .hasSize(orders + 1);
+        }
+    }
+
     @Test
     void anErasureIsOverdueOnlyWhileSomeNodeMayStillHaveIt() {
         Settings settings = new Settings(500, 1, null, 10, null).withParts(1, 2).withForgetting(0, ERASURE_S);

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Role;
+import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.TercetException;
@@ -11,10 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/**
- * Erasure and retention. It is for operators, but a producer may ask when the last erasure was, and one that sends old
- * records may read the list.
- */
+/** Erasure and retention. It is for operators, but a producer may ask what it needs so as not to undo an erasure. */
 record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings, AuditLog audit) {
     private static final String SUBSCRIBER = "/v1/subscribers/{number}";
     private static final String ERASURES = "/v1/erasures";
@@ -33,9 +31,11 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings
                                 exchange ->
                                         erase(exchange, exchange.parameters().subscribers("numbers")))
                         .taking("numbers"),
-                Route.get(ERASURES, this::list, Role.BACKFILL).taking("since", "cursor"),
+                Route.get(ERASURES, this::list).taking("since", "cursor"),
                 Route.get(ERASURES + "/among", this::among, Role.INGEST, Role.BACKFILL)
                         .taking("numbers", "cursor"),
+                Route.get(ERASURES + "/check", this::check, Role.INGEST, Role.BACKFILL)
+                        .taking("cursor"),
                 Route.post(ERASURES + "/alerts", this::eraseFromAlerts).taking("numbers", "through"),
                 Route.get("/v1/purge", exchange -> exchange.reply(privacy.purge())),
                 Route.get(RETENTION, exchange -> exchange.reply(privacy.retention())),
@@ -87,9 +87,6 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings
     private void list(Exchange exchange) throws IOException {
         Parameters given = exchange.parameters();
         long since = given.has("since") ? given.integer("since", 0, Long.MAX_VALUE) : 0;
-        if (exchange.token().role() != Role.OPERATOR) {
-            audit.recordWithinQuota(exchange.token(), exchange.client(), "list-erasures", Map.of("since", since));
-        }
         exchange.reply(privacy.erasures(since, given.text("cursor")));
     }
 
@@ -104,6 +101,23 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, OtherSpellings spellings
         }
         String cursor = Objects.requireNonNullElse(given.text("cursor"), Privacy.inheritedCursor(0));
         exchange.reply(Privacy.Matches.of(privacy.erasures(0, cursor), numbers));
+    }
+
+    /** The lease comes before the list, or an erasure could slip between the two. */
+    private void check(Exchange exchange) throws IOException {
+        Token token = exchange.token();
+        String cursor = Objects.requireNonNullElse(exchange.parameters().text("cursor"), Privacy.inheritedCursor(0));
+        long through = privacy.renewReplay();
+        Privacy.Check check = Privacy.Check.of(
+                through, privacy.erasures(0, cursor), token.checksErasures() || token.role() == Role.OPERATOR);
+        if (!check.page().erasures().isEmpty()) {
+            audit.recordWithinQuota(
+                    token,
+                    exchange.client(),
+                    "check-erasures",
+                    Map.of("orders", check.page().erasures().size()));
+        }
+        exchange.reply(check);
     }
 
     private void setRetention(Exchange exchange) throws IOException {

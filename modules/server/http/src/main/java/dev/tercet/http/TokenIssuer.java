@@ -77,13 +77,24 @@ public final class TokenIssuer {
         return issue(name, role, expiry, recordsPerDay, null);
     }
 
+    /** A token that may not check erasures, unless it is an operator's. */
+    public Issued issue(
+            String name, Role role, @Nullable Instant expiry, @Nullable Long recordsPerDay, @Nullable Long mark) {
+        return issue(name, role, expiry, recordsPerDay, mark, false);
+    }
+
     /**
      * @param expiry null for never
      * @param recordsPerDay null for no limit
      * @param mark see {@link Token#mark}
      */
     public Issued issue(
-            String name, Role role, @Nullable Instant expiry, @Nullable Long recordsPerDay, @Nullable Long mark) {
+            String name,
+            Role role,
+            @Nullable Instant expiry,
+            @Nullable Long recordsPerDay,
+            @Nullable Long mark,
+            boolean checksErasures) {
         if (!NAME.matcher(name).matches()) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,
@@ -95,8 +106,16 @@ public final class TokenIssuer {
         if (role == Role.OPERATOR) {
             note(id);
         }
-        Token claims =
-                new Token(id, name, role, System.currentTimeMillis(), expires, recordsPerDay, mark, latestIssues());
+        Token claims = new Token(
+                id,
+                name,
+                role,
+                System.currentTimeMillis(),
+                expires,
+                recordsPerDay,
+                mark,
+                latestIssues(),
+                checksErasures);
         JWTCreator.Builder jwt = JWT.create()
                 .withIssuer(Tokens.ISSUER)
                 .withJWTId(claims.id())
@@ -112,6 +131,9 @@ public final class TokenIssuer {
         }
         if (mark != null) {
             jwt.withClaim("mark", mark);
+        }
+        if (checksErasures) {
+            jwt.withClaim("checks_erasures", true);
         }
         return new Issued(claims, jwt.sign(algorithm));
     }

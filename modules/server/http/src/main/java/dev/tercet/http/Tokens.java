@@ -119,7 +119,8 @@ public final class Tokens {
                             : jwt.getExpiresAtAsInstant().toEpochMilli(),
                     jwt.getClaim("records_per_day").asLong(),
                     jwt.getClaim("mark").asLong(),
-                    jwt.getClaim("issues").asList(String.class)));
+                    jwt.getClaim("issues").asList(String.class),
+                    Boolean.TRUE.equals(jwt.getClaim("checks_erasures").asBoolean())));
         } catch (RuntimeException e) {
             // Not only the library's own exception: a header that is JSON null makes it throw a NullPointerException.
             return Optional.empty();

@@ -29,6 +29,11 @@ final class FakePrivacy implements Privacy {
     }
 
     @Override
+    public long renewReplay() {
+        return 7_000;
+    }
+
+    @Override
     public Purge purge() {
         return new Purge(600, 86_400, List.of(new Holder("oslo-1", "graphs", 600)));
     }

@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -55,9 +56,20 @@ class IngestTest extends Served {
             assertThat(call("GET /v1/erasures/among?numbers=7", token(role)).status())
                     .isEqualTo(403);
         }
-        assertThat(call("GET /v1/erasures", token(Role.INGEST)).status()).isEqualTo(403);
-        assertThat(call("GET /v1/erasures", token(Role.BACKFILL)).text()).contains("fingerprints");
         assertThat(get("/v1/erasures/among?numbers=7,8").text()).contains("\"erased\":{\"7\":700}");
+    }
+
+    @Test
+    void oneThatIsGivenTheRightLearnsWhoseButCanNeitherEraseNorExport() throws IOException {
+        String fingerprint = Privacy.fingerprint("5a17", 7);
+        assertThat(call("GET /v1/erasures/check", token(Role.BACKFILL)).text())
+                .contains("\"through\":7000", "\"last\":700")
+                .doesNotContain(fingerprint, "5a17");
+        String source =
+                issuer.issue("source", Role.INGEST, null, null, null, true).token();
+        assertThat(call("GET /v1/erasures/check", source).text()).contains(fingerprint, "5a17");
+        assertThat(call("DELETE /v1/subscribers/7", source).status()).isEqualTo(403);
+        assertThat(call("GET /v1/export/edges", source).status()).isEqualTo(403);
     }
 
     @Test

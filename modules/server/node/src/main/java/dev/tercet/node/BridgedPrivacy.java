@@ -17,6 +17,11 @@ record BridgedPrivacy(Bridge bridge) implements Privacy {
     }
 
     @Override
+    public long renewReplay() {
+        return bridge.call(backend -> backend.privacy().renewReplay());
+    }
+
+    @Override
     public Purge purge() {
         return bridge.call(backend -> backend.privacy().purge());
     }

@@ -71,11 +71,21 @@ final class TokenCommand {
                 description = "Its quota in the whole cluster. Default: 200 billion for ingest, none for an operator.")
         private @Nullable Long recordsPerDay;
 
+        // The list's hashes reveal who was erased, so a producer reads it only if it is given this right
+        // (journal/kafka-replays.md). Give it to a Kafka source that replays a topic, or begins on a backlog.
+        @Option(
+                names = "--checks-erasures",
+                description = "Let a Kafka source learn who was erased, so that its replays leave those numbers out.")
+        private boolean checksErasures;
+
         TokenIssuer.Issued sign(@Nullable Path cluster, Operations.Marks marks) throws IOException {
             refuseIf(days < 1 || days > MAX_DAYS, "a token lasts from 1 to " + MAX_DAYS + " days");
             refuseIf(
                     recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST || role == Role.SERVICE),
                     "--records-per-day is 1 or more, and is for a token that may ingest");
+            refuseIf(
+                    checksErasures && (role == Role.ANALYST || role == Role.SERVICE),
+                    "--checks-erasures is for a token that may ingest");
             Long quota = recordsPerDay == null && (role == Role.INGEST || role == Role.BACKFILL)
                     ? Long.valueOf(DEFAULT_RECORDS_PER_DAY)
                     : recordsPerDay;
@@ -83,7 +93,8 @@ final class TokenCommand {
             if (marks.issue() != null) {
                 issuer.adopt(marks.issue());
             }
-            return issuer.issue(name, role, Instant.now().plus(Duration.ofDays(days)), quota, marks.mark());
+            return issuer.issue(
+                    name, role, Instant.now().plus(Duration.ofDays(days)), quota, marks.mark(), checksErasures);
         }
 
         private Path secretsFolder(@Nullable Path cluster) {
@@ -143,7 +154,7 @@ final class TokenCommand {
             table.row(
                     token.name(),
                     token.id(),
-                    token.role().id(),
+                    token.role().id() + (token.checksErasures() ? ", checks erasures" : ""),
                     listed.revoked() ? "revoked" : expired ? "expired" : "valid",
                     time(token.issued()),
                     time(token.expires()),

@@ -352,6 +352,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get("/v1/offsets/" + encoded(topic), Offsets.class);
     }
 
+    /** See {@link Privacy.Check}. */
+    public Privacy.Check checkErasures(String cursor) {
+        return get("/v1/erasures/check?cursor=" + encoded(cursor), Privacy.Check.class);
+    }
+
     /** An operator may give up to {@link Privacy#MAX_NUMBERS} numbers, and a producer none. */
     public Privacy.Matches erasuresAmong(List<Long> numbers, @Nullable String cursor) {
         return get(

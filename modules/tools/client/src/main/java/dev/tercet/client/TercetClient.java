@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -222,13 +223,15 @@ public final class TercetClient extends Requests {
     /**
      * The same, for a batch that moves {@link Offsets}. It fails with CONFLICT if they are not where it expects them, and
      * with TOO_LARGE if it should go in pieces. The first piece then finds out whether it was saved whole after all.
+     *
+     * @param latestStamp is asked before each attempt, and may fail
      */
-    public Receipt save(Offsets.Head head, Edges records, Consumer<String> onRetry) {
+    public Receipt save(Offsets.Head head, Edges records, LongSupplier latestStamp, Consumer<String> onRetry) {
         byte[] body = bodyOf(head, records);
         return save(
                 null,
                 0,
-                (node, notAfter) -> node.send("&offsets=true", body, notAfter),
+                (node, notAfter) -> node.send("&offsets=true", body, Math.min(notAfter, latestStamp.getAsLong())),
                 onRetry,
                 records.size() > 1 ? Splitting.ALWAYS : Splitting.NEVER);
     }

@@ -42,7 +42,10 @@ final class Assignment {
 
     /** @param openings null unless some partition needed a place */
     private record Answer(
-            Map<String, Offsets> byTopic, @Nullable Openings openings, Map<TopicPartition, Logs.Extent> extents) {}
+            Map<String, Offsets> byTopic,
+            @Nullable Openings openings,
+            Map<TopicPartition, Logs.Extent> extents,
+            String kafkaId) {}
 
     private final Consumer<?, ?> consumer;
     private final GroupOffsets commits;
@@ -59,8 +62,7 @@ final class Assignment {
     private @Nullable Question question;
     private long nextQuestionNanos;
     private @Nullable String trouble;
-    private String site = "";
-    private String token = "";
+    private Commit.Writer writer = new Commit.Writer("", "", "");
     private int lanes = 1;
 
     Assignment(
@@ -95,13 +97,9 @@ final class Assignment {
         placed.put(partition.name, placed.remove(partition.name));
     }
 
-    String site() {
-        return site;
-    }
-
-    /** The name of the source's token. */
-    String token() {
-        return token;
+    /** What this source's commits say of it. */
+    Commit.Writer writer() {
+        return writer;
     }
 
     int lanes() {
@@ -157,7 +155,7 @@ final class Assignment {
             ids.forEach((name, id) -> byTopic.put(name, destination.offsetsIn(id)));
             Openings openings = isPlacing ? new Openings(destination.offsetsIn(Openings.TOPIC)) : null;
             // These come last, so that they are no older than any offset.
-            return new Answer(byTopic, openings, logs.extents(all));
+            return new Answer(byTopic, openings, logs.extents(all), logs.clusterId());
         });
         Map<Partition, Before> before = new HashMap<>();
         placed.values().forEach(one -> before.put(one, new Before(one.stored(), one.fetcher.leaderEpoch())));
@@ -184,8 +182,7 @@ final class Assignment {
     private void follow(Answer answer, Map<Partition, Before> before) {
         reader.weigh(answer.extents);
         answer.byTopic.forEach((topic, offsets) -> {
-            site = offsets.site();
-            token = Objects.requireNonNull(offsets.asker());
+            writer = new Commit.Writer(offsets.site(), answer.kafkaId, Objects.requireNonNull(offsets.asker()));
             lanes = offsets.lanes();
             Starts starts = new Starts(topics.of(topic), group, offsets, commits.partitionsOf(topic));
             before.forEach((partition, known) -> {
@@ -213,22 +210,23 @@ final class Assignment {
             placed.remove(partition.name);
         } else if (log != null) {
             partition.fetcher.requireLeader(log, known.leaderEpoch);
-            stored.ifPresent(own -> partition.compareWithOthers(starts.reached(number, log), own.stamp()));
+            stored.ifPresent(own -> partition.compareWithOthers(starts.reached(number, log, own), own.stamp()));
         }
     }
 
     private void placeIfKnown(TopicPartition name, Starts starts, Logs.@Nullable Extent log, Openings openings) {
-        if (!starts.canTell(commits.of(name))) {
+        String topicId = topics.of(name.topic());
+        Commit commit = commits.of(name, topicId, writer.kafkaId());
+        if (!starts.canTell(commit)) {
             trouble = "cannot ask " + String.join(" and ", starts.unheard()) + " how far " + name.topic() + " was read";
             return;
         } else if (log == null) {
             trouble = "the brokers do not say where " + name + " ends";
             return;
         }
-        String topicId = topics.of(name.topic());
         Starts.Start start = starts.of(
                 name.partition(),
-                commits.of(name),
+                commit,
                 log,
                 () -> commits.requireNothingDropped(name, log.start()),
                 openings.lastOfAMirror(topicId, name.topic()));
@@ -238,7 +236,7 @@ final class Assignment {
                 start.place(),
                 starts.stored(name.partition()),
                 start.opens() ? openings.next(topicId, name.topic()) : null,
-                onRewind -> new Fetcher(consumer, logs, name, start.place(), onRewind, now),
+                notes -> new Fetcher(consumer, logs, name, start.place(), notes, now),
                 now);
         partition.fetcher.requireLeader(log, partition.fetcher.leaderEpoch());
         placed.put(name, partition);
@@ -271,7 +269,7 @@ final class Assignment {
             if (partition == null) {
                 consumer.seek(name, log.start());
             } else if (cut != null) {
-                partition.fetcher.goBackTo(cut.offset());
+                partition.fetcher.goBackTo(cut, log.start());
             } else if (position >= log.start()
                     || !partition.fetcher.passDropped(
                             log.start(), partition.place().read())) {

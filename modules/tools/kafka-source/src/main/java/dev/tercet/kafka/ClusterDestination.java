@@ -7,24 +7,13 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** @param client one that never stops retrying */
 record ClusterDestination(TercetClient client, ErasedNumbers erased) implements Destination {
     private static final long POLL_MILLIS = 200;
-
-    /** @param allowsUnlisted see {@link ErasedNumbers} */
-    static ClusterDestination of(TercetClient client, boolean allowsUnlisted) {
-        return new ClusterDestination(
-                client,
-                new ErasedNumbers(
-                        cursor -> client.erasures(0, cursor),
-                        cursor -> client.erasuresAmong(List.of(), cursor),
-                        allowsUnlisted));
-    }
 
     @Override
     public Offsets offsetsIn(String topicId) {
@@ -46,8 +35,8 @@ record ClusterDestination(TercetClient client, ErasedNumbers erased) implements 
     }
 
     @Override
-    public long save(Offsets.Head head, Edges records, Consumer<String> onRetry) {
-        return client.save(head, records, onRetry).stamp();
+    public long save(Offsets.Head head, Edges records, LongSupplier latestStamp, Consumer<String> onRetry) {
+        return client.save(head, records, latestStamp, onRetry).stamp();
     }
 
     /** A producer's token may read the status, but not ask a question. Ingest goes on while T is frozen. */
@@ -66,7 +55,7 @@ record ClusterDestination(TercetClient client, ErasedNumbers erased) implements 
     }
 
     @Override
-    public Map<Long, Long> erasedAmong(long[] numbers, long since) {
+    public ErasedNumbers.Found erasedAmong(long[] numbers, long since) {
         return erased.among(numbers, since);
     }
 

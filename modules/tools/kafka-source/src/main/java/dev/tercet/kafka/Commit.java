@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** A group's offset at the brokers, and what its metadata says about who put it there. */
 sealed interface Commit {
     String MARK = "tercet cluster ";
-    Pattern ADVICE = Pattern.compile(
-            MARK + "(?<cluster>[^;]+); site (?<site>[^;]+); topic (?<topic>[^;]+)" + "(?:; token (?<token>.+))?");
+    Pattern ADVICE = Pattern.compile(MARK + "(?<cluster>[^;]+); site (?<site>[^;]+); topic (?<topic>[^;]+)"
+            + "(?:; kafka (?<kafka>[^;]*); token (?<token>.+))?");
     Pattern OF_FORMAT_10 = Pattern.compile("(?:sending (?<slices>[^;]+); )?(?:to [^;]+; )?"
             + "(?:repeats before (?<repeats>\\d+) since \\d+; )?(?:check below \\d+; )?" + MARK + "(?<cluster>[^;]+)");
 
@@ -24,19 +24,23 @@ sealed interface Commit {
     }
 
     /**
+     * @param kafkaId that of the Kafka cluster which has the topic
+     * @param token the name that owns the offset at the site
+     */
+    record Writer(
+            String site, @Nullable String kafkaId, @Nullable String token) {}
+
+    /**
      * A copy of how far a site had got. It shows the group's lag, and decides nothing that the cluster knows.
      *
-     * @param token the name that owns the offset there, which sources of format 11 did not say
+     * @param writer sources of format 11 gave only their site
      */
-    record Advice(
-            OffsetAndMetadata offset,
-            String cluster,
-            String site,
-            String topicId,
-            @Nullable String token) implements Marked {
-        static OffsetAndMetadata of(long offset, String cluster, String site, String topicId, String token) {
+    record Advice(OffsetAndMetadata offset, String cluster, String topicId, Writer writer) implements Marked {
+        static OffsetAndMetadata of(long offset, String cluster, String topicId, Writer writer) {
             return new OffsetAndMetadata(
-                    offset, MARK + cluster + "; site " + site + "; topic " + topicId + "; token " + token);
+                    offset,
+                    MARK + cluster + "; site " + writer.site + "; topic " + topicId + "; kafka " + writer.kafkaId
+                            + "; token " + writer.token);
         }
     }
 
@@ -51,12 +55,8 @@ sealed interface Commit {
         Matcher advice = ADVICE.matcher(offset.metadata());
         Matcher old = OF_FORMAT_10.matcher(offset.metadata());
         if (advice.matches()) {
-            return new Advice(
-                    offset,
-                    advice.group("cluster"),
-                    advice.group("site"),
-                    advice.group("topic"),
-                    advice.group("token"));
+            Writer writer = new Writer(advice.group("site"), advice.group("kafka"), advice.group("token"));
+            return new Advice(offset, advice.group("cluster"), advice.group("topic"), writer);
         } else if (!old.matches()) {
             return new ByHand(offset);
         }

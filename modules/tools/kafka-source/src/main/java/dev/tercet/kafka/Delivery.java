@@ -7,6 +7,7 @@ import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,7 +23,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Delivery {
     static final int BATCH_RECORDS = 100_000;
+
+    /** A check against the erasures is used only while it leaves the batch so long to get its stamp. */
+    private static final Duration TO_BE_STAMPED = Duration.ofSeconds(3);
 
     private static final String ERASED =
             "a number in it has been erased, and the message may have been saved before that";
@@ -52,9 +56,7 @@ final class Delivery {
      */
     private record Step(Partition partition, Place before, Place after, Message.@Nullable Good good, int from, int to) {
         OptionalLong repeatedSince() {
-            return good == null
-                    ? OptionalLong.empty()
-                    : before.repeatedSince(good.original().offset());
+            return good == null ? OptionalLong.empty() : before.repeatedSince(good.original());
         }
 
         LongStream numbers() {
@@ -85,6 +87,7 @@ final class Delivery {
     private final Map<String, Long> reasons = new HashMap<>();
     private final Map<Long, Long> erased = new HashMap<>();
     private final Set<Message.Good> setAside = Collections.newSetFromMap(new IdentityHashMap<>());
+    private long checkedThrough;
     private long savedRecords;
 
     /** @param cuts of partitions that share a lane */
@@ -169,7 +172,11 @@ final class Delivery {
 
     private void open(Offsets.Advance opening) {
         try {
-            destination.save(new Offsets.Head(opening, List.of()), new Edges(0), why -> retryReason = why);
+            destination.save(
+                    new Offsets.Head(opening, List.of()),
+                    new Edges(0),
+                    () -> Ingest.ANY_TIME,
+                    why -> retryReason = why);
         } catch (TercetException e) {
             requireConflict(e);
         }
@@ -230,7 +237,7 @@ final class Delivery {
         return save(second);
     }
 
-    /** A batch may be refused for hours, so its repeats are checked again before each attempt. */
+    /** A check holds for some seconds, and a batch may be refused for hours. So an attempt may need a new one. */
     private long saveChecked(List<Step> steps) throws InterruptedException {
         List<Step> repeats =
                 steps.stream().filter(step -> step.repeatedSince().isPresent()).toList();
@@ -238,11 +245,12 @@ final class Delivery {
         while (true) {
             setErasedAside(repeats);
             try {
-                return saveWhole(steps, why -> {
-                    retryReason = why;
-                    if (findsNewErasures(repeats)) {
+                return saveWhole(steps, () -> {
+                    boolean isOld = checkedThrough - TO_BE_STAMPED.toMillis() < destination.now();
+                    if (isOld && findsNewErasures(repeats)) {
                         throw new Outdated();
                     }
+                    return checkedThrough;
                 });
             } catch (Outdated again) {
                 // If an earlier attempt was saved after all, the next is a conflict.
@@ -254,12 +262,13 @@ final class Delivery {
         OptionalLong since = repeats.stream()
                 .flatMapToLong(step -> step.repeatedSince().stream())
                 .min();
-        Map<Long, Long> found = since.isEmpty()
-                ? Map.of()
+        ErasedNumbers.Found found = since.isEmpty()
+                ? new ErasedNumbers.Found(Map.of(), Ingest.ANY_TIME)
                 : destination.erasedAmong(
                         repeats.stream().flatMapToLong(Step::numbers).toArray(), since.getAsLong());
-        boolean areNew = !erased.entrySet().containsAll(found.entrySet());
-        erased.putAll(found);
+        boolean areNew = !erased.entrySet().containsAll(found.done().entrySet());
+        erased.putAll(found.done());
+        checkedThrough = found.through();
         return areNew;
     }
 
@@ -283,7 +292,7 @@ final class Delivery {
                 && erased.getOrDefault(number, -1L) >= step.repeatedSince().orElse(Long.MAX_VALUE);
     }
 
-    private long saveWhole(List<Step> steps, Consumer<String> onRetry) {
+    private long saveWhole(List<Step> steps, LongSupplier latestStamp) {
         Dates kept = CallTimeLimits.keptAt(destination.now());
         SortedMap<Long, Edges> byTime = new TreeMap<>();
         Map<Partition, Place> ends = new LinkedHashMap<>();
@@ -308,8 +317,11 @@ final class Delivery {
         List<Offsets.Move> moves = reached.entrySet().stream()
                 .map(end -> new Offsets.Move(end.getKey().name.partition(), stored.get(end.getKey()), end.getValue()))
                 .toList();
-        long stamp =
-                destination.save(new Offsets.Head(new Offsets.Advance(topicId, group, moves), runs), records, onRetry);
+        long stamp = destination.save(
+                new Offsets.Head(new Offsets.Advance(topicId, group, moves), runs),
+                records,
+                latestStamp,
+                why -> retryReason = why);
         retryReason = null;
         savedRecords += records.size();
         stored.putAll(reached);

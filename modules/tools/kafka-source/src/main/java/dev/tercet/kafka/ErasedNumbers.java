@@ -8,7 +8,6 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,8 +18,15 @@ import org.slf4j.LoggerFactory;
 final class ErasedNumbers {
     private static final Logger LOG = LoggerFactory.getLogger(ErasedNumbers.class);
 
-    private final Function<String, Privacy.OrderPage> pages;
-    private final Function<String, Privacy.Matches> summaries;
+    /**
+     * @param done when each of the numbers that were found was last erased
+     * @param through a batch without them undoes no erasure, if it gets no later stamp than this
+     */
+    record Found(Map<Long, Long> done, long through) {}
+
+    private record Reading(long lastDone, long through) {}
+
+    private final Function<String, Privacy.Check> pages;
     private final boolean allowsUnlisted;
 
     /** For each salt, when each number was last erased. A number is known by the first 64 bits of its fingerprint. */
@@ -30,29 +36,26 @@ final class ErasedNumbers {
     private boolean mayRead = true;
     private boolean hasWarned;
     private long lastDone = -1;
+    private long through;
     private long unlistedThrough = -1;
     private long firstStampOfPage;
     private volatile long readingsBegun;
     private long lastReading;
 
     /**
-     * @param pages by their cursors. It fails with FORBIDDEN for a token that may not learn who was erased
-     * @param summaries what any producer may learn of a page
+     * @param pages by their cursors
      * @param allowsUnlisted whether to go on although the list lacks erasures that could be undone
      */
-    ErasedNumbers(
-            Function<String, Privacy.OrderPage> pages,
-            Function<String, Privacy.Matches> summaries,
-            boolean allowsUnlisted) {
+    ErasedNumbers(Function<String, Privacy.Check> pages, boolean allowsUnlisted) {
         this.pages = pages;
-        this.summaries = summaries;
         this.allowsUnlisted = allowsUnlisted;
     }
 
     /** See {@link Destination#erasedAmong}. */
-    Map<Long, Long> among(long[] numbers, long since) {
+    Found among(long[] numbers, long since) {
         Map<Long, Long> erased = new HashMap<>();
-        if (hasAny(since, readingsBegun)) {
+        Reading reading = read(since, readingsBegun);
+        if (reading.lastDone >= since) {
             bySalt.forEach((salt, done) -> {
                 for (long number : numbers) {
                     Long stamp = done.get(keyOf(Privacy.fingerprint(salt, number)));
@@ -62,11 +65,11 @@ final class ErasedNumbers {
                 }
             });
         }
-        return erased;
+        return new Found(erased, reading.through);
     }
 
     /** Threads that wait share the next reading. */
-    private synchronized boolean hasAny(long since, long readingsBefore) {
+    private synchronized Reading read(long since, long readingsBefore) {
         if (lastReading <= readingsBefore) {
             long reading = readingsBegun + 1;
             readingsBegun = reading;
@@ -77,13 +80,13 @@ final class ErasedNumbers {
             throw new TercetException(
                     ErrorCode.FORBIDDEN,
                     "numbers have been erased, and some messages may have been saved before that, as when a group is"
-                            + " new or its offsets were reset. Run the source with a token that has the role backfill"
-                            + " until it has caught up, so that it can set those numbers' calls aside in the dead"
-                            + " letters. Nothing is lost meanwhile");
+                            + " new or its offsets were reset. Run the source with a token from tercet token create"
+                            + " --checks-erasures, so that it can set those numbers' calls aside in the dead letters."
+                            + " Nothing is lost meanwhile");
         } else if (unlistedThrough >= since) {
             requireAgreement();
         }
-        return lastDone >= since;
+        return new Reading(lastDone, through);
     }
 
     private void requireAgreement() {
@@ -104,24 +107,20 @@ final class ErasedNumbers {
         boolean isReadAgain = true;
         for (String next = cursor; next != null; isReadAgain = false) {
             cursor = next;
-            next = mayRead ? readPage(isReadAgain) : readSummary();
+            Privacy.Check check = pages.apply(cursor);
+            through = check.through();
+            lastDone = check.last() > 0 ? Math.max(lastDone, check.last()) : lastDone;
+            mayRead = !check.page().salt().isEmpty();
+            add(check.page(), isReadAgain);
+            next = check.page().next();
         }
     }
 
-    private @Nullable String readPage(boolean isReadAgain) {
-        Privacy.OrderPage page;
-        try {
-            page = pages.apply(cursor);
-        } catch (TercetException e) {
-            if (e.code() != ErrorCode.FORBIDDEN) {
-                throw e;
-            }
-            mayRead = false;
-            return readSummary();
-        }
+    private void add(Privacy.OrderPage page, boolean isReadAgain) {
         long firstStamp =
                 page.erasures().isEmpty() ? 0 : page.erasures().getFirst().stamp();
-        boolean followsOn = bySalt.containsKey(page.salt()) && (!isReadAgain || firstStamp == firstStampOfPage);
+        boolean followsOn =
+                mayRead && bySalt.containsKey(page.salt()) && (!isReadAgain || firstStamp == firstStampOfPage);
         if (!page.complete() && !followsOn) {
             unlistedThrough = Math.max(unlistedThrough, firstStamp);
         }
@@ -129,16 +128,7 @@ final class ErasedNumbers {
         Map<Long, Long> done = bySalt.computeIfAbsent(page.salt(), _ -> new ConcurrentHashMap<>());
         for (Privacy.Order order : page.erasures()) {
             order.fingerprints().forEach(one -> done.merge(keyOf(one), order.done(), Math::max));
-            lastDone = Math.max(lastDone, order.done());
         }
-        return page.next();
-    }
-
-    private @Nullable String readSummary() {
-        Privacy.Matches page = summaries.apply(cursor);
-        lastDone = page.last() > 0 ? Math.max(lastDone, page.last()) : lastDone;
-        unlistedThrough = page.complete() ? unlistedThrough : Math.max(unlistedThrough, 0);
-        return page.next();
     }
 
     private static long keyOf(String fingerprint) {

@@ -4,8 +4,8 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -16,8 +16,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the consumer's position in one partition, and makes sure that what it fetches follows on what was read before.
- * Kafka tells of a log that was cut, but not of brokers that were put back from a copy. So at the start, and after every
- * silence, the last message is fetched again and compared with its {@link Witness}.
+ * Kafka tells of a log that was cut, but not of brokers that were put back from a copy, nor of a replica that returns with
+ * an end that had been given up. So the {@link Trail} is fetched again and compared. It awaits:
+ *
+ * <ul>
+ *   <li>LAST at the start, after a silence, and when the leader's epoch changes;
+ *   <li>ANCHOR if the last message is another. It reads on from there, or fails if that is another too;
+ *   <li>ANY message before its place if it has no trail, as after a reset or a cut;
+ *   <li>NOTHING once it has found what it awaited.
+ * </ul>
  */
 final class Fetcher {
     private static final Logger LOG = LoggerFactory.getLogger(Fetcher.class);
@@ -25,39 +32,51 @@ final class Fetcher {
     /** No broker is stopped, put back and started in less. */
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
+    /** Among so many offsets there is usually a message, beside the markers of transactions. */
+    private static final long LOOK_BACK = 8;
+
+    private enum Awaited {
+        LAST,
+        ANCHOR,
+        ANY,
+        NOTHING
+    }
+
+    /** Is told what the partition's place must learn apart from new messages. */
+    interface Notes {
+        void add(Message message);
+    }
+
     private final Consumer<?, ?> consumer;
     private final Logs logs;
     private final TopicPartition name;
-    private final LongConsumer onRewind;
+    private final Notes notes;
 
     /** The offset from which messages are new. */
     private long end;
 
-    private Optional<Integer> epoch;
-    private @Nullable Witness last;
+    private Trail trail;
+    private Awaited awaited = Awaited.NOTHING;
     private int leaderEpoch;
     private long heardNanos;
-    private boolean awaitsLast;
 
-    /** Once is enough for each message, or brokers that are slow to answer would never get past it. */
-    private boolean hasAskedAgain;
+    /** The epoch of the next message, once that has made it fetch the last again. A slow broker must get past that. */
+    private @Nullable Integer askedFor;
 
-    /** @param onRewind is told from which offset the brokers have lost messages */
-    Fetcher(Consumer<?, ?> consumer, Logs logs, TopicPartition name, Place place, LongConsumer onRewind, long nanos) {
+    Fetcher(Consumer<?, ?> consumer, Logs logs, TopicPartition name, Place place, Notes notes, long nanos) {
         this.consumer = consumer;
         this.logs = logs;
         this.name = name;
-        this.onRewind = onRewind;
+        this.notes = notes;
         end = place.next();
-        epoch = place.epoch();
-        last = place.witness();
+        trail = place.trail();
         heardNanos = nanos;
-        seek();
+        seek(0);
     }
 
     /** The greatest that the partition is known to have had. */
     int leaderEpoch() {
-        return Math.max(leaderEpoch, epoch.orElse(0));
+        return Math.max(leaderEpoch, trail.epoch().orElse(0));
     }
 
     /**
@@ -74,7 +93,7 @@ final class Fetcher {
 
     /**
      * Returns the new ones among a poll's messages, or nothing if that poll has got no further. Fails with HISTORY_GONE if
-     * the log is another, and the brokers cannot say from where.
+     * the log is another, and it is not known from where.
      *
      * @param next the consumer's position after them
      */
@@ -83,60 +102,117 @@ final class Fetcher {
         if (polled.isEmpty() && next.offset() <= end) {
             return Optional.empty();
         }
-        boolean wasSilent = nanos - heardNanos >= SILENCE.toNanos();
+        int epoch = (polled.isEmpty() ? next.leaderEpoch() : polled.getFirst().leaderEpoch()).orElse(0);
+        boolean mayBeAnother = nanos - heardNanos >= SILENCE.toNanos()
+                || epoch != trail.epoch().orElse(0);
         heardNanos = nanos;
-        if (wasSilent && last != null && !awaitsLast && !hasAskedAgain) {
-            hasAskedAgain = true;
-            seek();
+        if (awaited == Awaited.NOTHING && mayBeAnother && trail.last() != null && !Objects.equals(askedFor, epoch)) {
+            askedFor = epoch;
+            seek(0);
             return Optional.empty();
         }
-        List<ConsumerRecord<byte[], byte[]>> fresh = awaitsLast && last != null ? after(last, polled, next) : polled;
-        awaitsLast = false;
+        int old = switch (awaited) {
+            case LAST -> compareLast(Objects.requireNonNull(trail.last()), polled, epoch);
+            case ANCHOR -> compareAnchor(Objects.requireNonNull(trail.anchor()), polled);
+            case ANY -> adopt(polled, next);
+            case NOTHING -> 0;
+        };
+        if (old < 0) {
+            return Optional.empty();
+        }
+        awaited = Awaited.NOTHING;
+        List<ConsumerRecord<byte[], byte[]>> fresh = polled.subList(old, polled.size());
         if (!fresh.isEmpty() && fresh.getFirst().offset() < end) {
             rewind(fresh.getFirst().offset());
         }
         if (next.offset() <= end) {
             return Optional.empty();
         }
+        for (int i = 0; i < fresh.size(); i++) {
+            Optional<Integer> itsEpoch = fresh.get(i).leaderEpoch();
+            if (i + 1 == fresh.size() || !itsEpoch.equals(fresh.get(i + 1).leaderEpoch())) {
+                trail = trail.to(itsEpoch, Witness.of(fresh.get(i)));
+            }
+        }
+        trail = trail.to(next.leaderEpoch(), null);
         end = next.offset();
-        epoch = next.leaderEpoch();
-        last = fresh.isEmpty() ? last : Witness.of(fresh.getLast());
-        hasAskedAgain = false;
+        askedFor = null;
         return Optional.of(fresh);
     }
 
-    private List<ConsumerRecord<byte[], byte[]>> after(
-            Witness witness, List<ConsumerRecord<byte[], byte[]>> polled, OffsetAndMetadata next) {
-        ConsumerRecord<byte[], byte[]> first = polled.isEmpty() ? null : polled.getFirst();
-        if (first != null && Witness.of(first).equals(witness)) {
-            return first.offset() < end ? polled.subList(1, polled.size()) : polled;
+    /** Like the next two, it returns how many of the messages are old, or -1 if it awaits another poll. */
+    private int compareLast(Witness last, List<ConsumerRecord<byte[], byte[]>> polled, int epoch) {
+        if (beginsWith(polled, last)) {
+            return last.offset() < end ? 1 : 0;
         }
-        boolean isReplaced = first != null && first.offset() == witness.offset();
-        int found = (first == null ? next.leaderEpoch() : first.leaderEpoch()).orElse(0);
-        if (found > epoch.orElse(Integer.MAX_VALUE)) {
-            // The brokers have vouched for the log up to here, so it was cut just at this message.
-            end = isReplaced ? witness.offset() + 1 : end;
-        } else if (isReplaced || !logs.mayCompact(name.topic())) {
-            throw wentBack("the message at offset " + witness.offset() + " is not the one that was read there");
+        boolean isReplaced = !polled.isEmpty() && polled.getFirst().offset() == last.offset();
+        if (epoch > trail.epoch().orElse(Integer.MAX_VALUE)) {
+            // The brokers have vouched for the log up to here, so any cut was just at this message.
+            end = isReplaced ? last.offset() + 1 : end;
+            return 0;
+        } else if (!isReplaced && epoch == trail.epoch().orElse(0) && logs.mayCompact(name.topic())) {
+            return 0;
         }
-        return polled;
+        Witness anchor = trail.anchor();
+        if (anchor == null) {
+            throw differs();
+        }
+        seekAnchor(anchor);
+        return -1;
     }
 
-    /** The brokers have lost their messages from this offset on. */
-    void goBackTo(long offset) {
-        rewind(offset);
-        seek();
+    private int compareAnchor(Witness anchor, List<ConsumerRecord<byte[], byte[]>> polled) {
+        if (!beginsWith(polled, anchor)) {
+            throw differs();
+        }
+        rewind(anchor.offset() + 1);
+        note(polled.getFirst());
+        return 1;
     }
 
-    /** Goes on at the log's start, and returns true, if the brokers have dropped no message that is still to be read. */
-    boolean passDropped(long start, long doneBefore) {
-        if (start > Math.max(end, doneBefore)) {
+    private int adopt(List<ConsumerRecord<byte[], byte[]>> polled, OffsetAndMetadata next) {
+        int old = (int)
+                polled.stream().takeWhile(message -> message.offset() < end).count();
+        if (next.offset() < end) {
+            return -1;
+        } else if (old > 0) {
+            note(polled.get(old - 1));
+        }
+        return old;
+    }
+
+    private void note(ConsumerRecord<byte[], byte[]> last) {
+        trail = trail.to(last.leaderEpoch(), Witness.of(last));
+        notes.add(new Message.Skip(new OffsetAndMetadata(end, last.leaderEpoch(), ""), 0, trail.last()));
+    }
+
+    private static boolean beginsWith(List<ConsumerRecord<byte[], byte[]>> polled, Witness witness) {
+        return !polled.isEmpty() && Witness.of(polled.getFirst()).equals(witness);
+    }
+
+    /** The brokers' log ends its epoch there. If that is an earlier one than was read there, the logs part sooner. */
+    void goBackTo(OffsetAndMetadata cut, long logStart) {
+        Witness anchor = trail.anchor();
+        boolean isEarlier =
+                cut.leaderEpoch().orElse(Integer.MAX_VALUE) < trail.epoch().orElse(0);
+        if (isEarlier && anchor != null && anchor.offset() + 1 < cut.offset() && anchor.offset() >= logStart) {
+            seekAnchor(anchor);
+        } else {
+            rewind(cut.offset());
+            seek(logStart);
+        }
+    }
+
+    /** Goes on, and returns true, if the brokers have dropped no message that is still to be read. */
+    boolean passDropped(long logStart, long doneBefore) {
+        if (awaited == Awaited.ANCHOR) {
+            throw differs();
+        } else if (logStart > Math.max(end, doneBefore)) {
             return false;
         }
-        end = Math.max(end, start);
-        epoch = Optional.empty();
-        last = null;
-        seek();
+        end = Math.max(end, logStart);
+        trail = Trail.of(Optional.empty());
+        seek(logStart);
         return true;
     }
 
@@ -146,14 +222,28 @@ final class Fetcher {
                 name,
                 offset);
         end = offset;
-        epoch = Optional.empty();
-        last = null;
-        onRewind.accept(offset);
+        trail = trail.cutAt(offset);
+        notes.add(new Message.Rewind(offset));
     }
 
-    private void seek() {
-        awaitsLast = last != null;
-        consumer.seek(name, new OffsetAndMetadata(last == null ? end : last.offset(), epoch, ""));
+    private void seek(long logStart) {
+        Witness last = trail.last();
+        if (last == null && trail.epoch().isEmpty()) {
+            awaited = Awaited.ANY;
+            consumer.seek(name, Math.max(Math.min(logStart, end), end - LOOK_BACK));
+        } else {
+            awaited = last == null ? Awaited.NOTHING : Awaited.LAST;
+            consumer.seek(name, new OffsetAndMetadata(last == null ? end : last.offset(), trail.epoch(), ""));
+        }
+    }
+
+    private void seekAnchor(Witness anchor) {
+        awaited = Awaited.ANCHOR;
+        consumer.seek(name, anchor.offset());
+    }
+
+    private TercetException differs() {
+        return wentBack("the message before offset " + end + " is not the one that was read there");
     }
 
     private TercetException wentBack(String sign) {
@@ -162,6 +252,6 @@ final class Fetcher {
                 "the brokers' log of " + name + " has gone back, as when they are restored from a copy: " + sign
                         + ". Newer messages may have offsets that the group has passed. Stop the group's sources, and"
                         + " run kafka-consumer-groups.sh --reset-offsets --execute --topic " + name.topic()
-                        + " for the group, with a --to-datetime before the copy was made, or with --to-earliest");
+                        + " for the group, with a --to-datetime before the copy or the fault, or with --to-earliest");
     }
 }

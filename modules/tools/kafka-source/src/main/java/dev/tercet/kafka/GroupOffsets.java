@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -72,16 +73,21 @@ final class GroupOffsets {
                 partitions.stream().filter(one -> one.topic().equals(topic)).count();
     }
 
+    /** Brokers may keep the commit of a topic that was deleted. Only another Kafka cluster's is a mirror's. */
     @Nullable
-    Commit of(TopicPartition partition) {
-        return commits.get(partition);
+    Commit of(TopicPartition partition, String topicId, @Nullable String kafkaId) {
+        Commit commit = commits.get(partition);
+        boolean isStale = commit instanceof Commit.Advice advice
+                && !advice.topicId().equals(topicId)
+                && Objects.equals(advice.writer().kafkaId(), kafkaId);
+        return isStale ? null : commit;
     }
 
-    boolean shows(TopicPartition partition, long offset, String site, String token) {
+    boolean shows(TopicPartition partition, long offset, String topicId, Commit.Writer writer) {
         return commits.get(partition) instanceof Commit.Advice advice
                 && advice.offset().offset() == offset
-                && advice.site().equals(site)
-                && token.equals(advice.token());
+                && advice.topicId().equals(topicId)
+                && advice.writer().equals(writer);
     }
 
     /** Commits go one at a time, so that an older one cannot overwrite a newer. */
@@ -89,10 +95,10 @@ final class GroupOffsets {
         return !isCommitting && nanos.getAsLong() - nextCommitNanos >= 0;
     }
 
-    void commit(Map<TopicPartition, Long> offsets, String site, String token, TopicIds topics) {
+    void commit(Map<TopicPartition, Long> offsets, Commit.Writer writer, TopicIds topics) {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
         offsets.forEach((partition, offset) ->
-                marked.put(partition, Commit.Advice.of(offset, cluster, site, topics.of(partition.topic()), token)));
+                marked.put(partition, Commit.Advice.of(offset, cluster, topics.of(partition.topic()), writer)));
         isCommitting = true;
         consumer.commitAsync(marked, (_, failure) -> {
             isCommitting = false;

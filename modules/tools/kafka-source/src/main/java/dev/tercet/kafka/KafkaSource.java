@@ -96,7 +96,8 @@ public final class KafkaSource {
                         TopicIds.askedOf(admin),
                         new Logs.AskedOf(admin),
                         new MessageReader(options.format, options.allowsMostlyBad, System::nanoTime),
-                        ClusterDestination.of(client, options.allowsUnlistedErasures),
+                        new ClusterDestination(
+                                client, new ErasedNumbers(client::checkErasures, options.allowsUnlistedErasures)),
                         deadLetters,
                         System::nanoTime)) {
             consumer.subscribe(options.topics, loop);

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** What the brokers say about the partitions that are read. Any thread may ask. */
 interface Logs {
@@ -32,6 +34,9 @@ interface Logs {
 
     /** Leaves out the partitions whose leaders do not answer. */
     Map<TopicPartition, Extent> extents(Set<TopicPartition> partitions);
+
+    /** That of the Kafka cluster. */
+    String clusterId();
 
     /** False only if the brokers say that they never take a message from the middle of this topic's logs. */
     boolean mayCompact(String topic);
@@ -58,6 +63,21 @@ interface Logs {
                 }
             }
             return extents;
+        }
+
+        @Override
+        public String clusterId() {
+            try {
+                var options = new DescribeClusterOptions().timeoutMs((int) TIMEOUT.toMillis());
+                return String.valueOf(admin.describeCluster(options).clusterId().get())
+                        .replace(';', ' ');
+            } catch (ExecutionException e) {
+                throw e.getCause() instanceof RetriableException
+                        ? new TimeoutException(e.getCause())
+                        : new KafkaException("cannot describe the brokers", e.getCause());
+            } catch (InterruptedException e) {
+                throw new InterruptException(e);
+            }
         }
 
         private ListOffsetsResult list(Set<TopicPartition> partitions, OffsetSpec which) {

@@ -7,7 +7,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +45,13 @@ final class Partition {
     private long waitingRecords;
     private long bytes;
 
-    /** @param fetchers is given what to do when the brokers have lost messages */
+    /** @param fetchers makes its fetcher */
     Partition(
             TopicPartition name,
             Place place,
             Optional<Offsets.Entry> entry,
             Offsets.@Nullable Advance opening,
-            Function<LongConsumer, Fetcher> fetchers,
+            Function<Fetcher.Notes, Fetcher> fetchers,
             long nowNanos) {
         this.name = name;
         this.place = place;
@@ -64,7 +63,7 @@ final class Partition {
                 && entry.filter(one -> one.owner() != null)
                         .flatMap(one -> Place.parse(one.offset()))
                         .equals(Optional.of(place));
-        fetcher = fetchers.apply(offset -> waiting.add(new Message.Rewind(offset)));
+        fetcher = fetchers.apply(this::add);
     }
 
     Place place() {

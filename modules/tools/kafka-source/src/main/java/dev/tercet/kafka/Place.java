@@ -1,10 +1,12 @@
 package dev.tercet.kafka;
 
-import java.util.Objects;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -12,90 +14,111 @@ import org.jspecify.annotations.Nullable;
  * How far a group has got in one partition. The cluster saves it with the batch that takes the group there.
  *
  * <pre>
- * text = next : epoch : taken : read : repeats before : first partitions
- *        : version : repeats since : from the witness to next : the witness's hash
+ * text    = next : epoch : taken : read : repeats before : first partitions
+ *           : version : repeats since : lost before : lost epoch : last witness : anchor
+ * witness = its distance from next : its hash
  * </pre>
  *
- * <p>Sources of format 11 wrote only the first line. Every batch raises the version, so that one which ends where the
- * group has been before is not taken for a resend.
+ * <p>Sources of format 11 wrote only the first line. The rest is in base 36, and an empty field is absent. Every batch
+ * raises the version, so that one which ends where the group has been before is not taken for a resend.
  *
  * @param next the offset at which a source goes on
- * @param epoch the leader's, of the last message that was saved. By it the brokers tell that their log was cut
- * @param taken how many records of the next message are saved, if it goes in pieces
+ * @param taken how many records of the next message are saved, if it goes in pieces. It is then the trail's last
  * @param read the messages from {@code next} to here are dead letters, or hold no call. They may be the first of a new
  *     format, so each start tries them again, until a good one has followed
  * @param firstPartitions how many partitions the topic had when the cluster got its first offset in it
- * @param witness the last message before {@code next}, or the one that goes in pieces
  */
-record Place(
-        long next,
-        Optional<Integer> epoch,
-        int taken,
-        long read,
-        Repeats repeats,
-        int firstPartitions,
-        @Nullable Witness witness) {
-    private static final Pattern TEXT =
-            Pattern.compile("(\\d{1,18}):(\\d{1,9})?:(\\d{1,9}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})"
-                    + "(?::(?<version>\\d{1,9}):(?<since>\\d{1,18})(?::(?<back>\\d{1,18}):(?<hash>\\d{1,9}))?)?");
-    private static final int VERSIONS = 1_000_000_000;
+record Place(long next, int taken, long read, Repeats repeats, int firstPartitions, Trail trail, Lost lost) {
+    private static final Pattern TEXT = Pattern.compile("\\d{1,18}:\\d{0,9}:\\d{1,9}:\\d{1,18}:\\d{1,18}:\\d{1,9}"
+            + "((:[0-9a-z]{1,12}){4}(::|:[0-9a-z]{1,12}:[0-9a-z]{1,5}){2})?");
+    private static final int DECIMAL_FIELDS = 6;
+    private static final int FIELDS = 14;
+    private static final int RADIX = 36;
+    private static final int VERSIONS = 1_000_000;
+
+    /**
+     * Messages that were read, and that the brokers have lost since. A replica that returns can bring them back, while
+     * those that take their offsets have a later epoch.
+     */
+    record Lost(long before, int epoch) {
+        static final Lost NONE = new Lost(0, 0);
+    }
 
     Place {
         repeats = repeats.from(read);
+        lost = lost.before > read ? lost : Lost.NONE;
     }
 
     static Place at(OffsetAndMetadata offset, int firstPartitions) {
-        return new Place(
-                offset.offset(), offset.leaderEpoch(), 0, offset.offset(), Repeats.NONE, firstPartitions, null);
+        long next = offset.offset();
+        return new Place(next, 0, next, Repeats.NONE, firstPartitions, Trail.of(offset.leaderEpoch()), Lost.NONE);
     }
 
     /** Nothing if no source has written it. */
     static Optional<Place> parse(String text) {
-        Matcher parts = TEXT.matcher(text);
-        if (!parts.matches()) {
-            return Optional.empty();
-        }
-        long next = Long.parseLong(parts.group(1));
-        return Optional.of(new Place(
-                next,
-                Optional.ofNullable(parts.group(2)).map(Integer::valueOf),
-                Integer.parseInt(parts.group(3)),
-                Long.parseLong(parts.group(4)),
-                new Repeats(Long.parseLong(parts.group(5)), numberOf(parts, "since")),
-                Integer.parseInt(parts.group(6)),
-                parts.group("back") == null
-                        ? null
-                        : new Witness(next - numberOf(parts, "back"), (int) numberOf(parts, "hash"))));
+        return fieldsOf(text)
+                .map(at -> new Place(
+                        at[0],
+                        (int) at[2],
+                        at[3],
+                        new Repeats(at[4], Math.max(at[7], 0)),
+                        (int) at[5],
+                        new Trail(
+                                at[1] < 0 ? Optional.empty() : Optional.of((int) at[1]),
+                                at[10] < 0 ? null : new Witness(at[0] - at[10], (int) at[11]),
+                                at[12] < 0 ? null : new Witness(at[0] - at[12], (int) at[13])),
+                        new Lost(at[8], (int) at[9])));
     }
 
-    private static long numberOf(Matcher parts, String name) {
-        return Long.parseLong(Objects.requireNonNullElse(parts.group(name), "0"));
+    /** Those that are absent are -1. */
+    private static Optional<long[]> fieldsOf(@Nullable String text) {
+        if (text == null || !TEXT.matcher(text).matches()) {
+            return Optional.empty();
+        }
+        String[] texts = text.split(":", -1);
+        long[] fields = new long[FIELDS];
+        Arrays.setAll(
+                fields,
+                i -> i >= texts.length || texts[i].isEmpty()
+                        ? -1
+                        : Long.parseLong(texts[i], i < DECIMAL_FIELDS ? 10 : RADIX));
+        return Optional.of(fields);
     }
 
     /** @param stored the text that this one replaces, if there is one */
     String textAfter(@Nullable String stored) {
-        Matcher parts = TEXT.matcher(Objects.requireNonNullElse(stored, ""));
-        long version = parts.matches() ? (numberOf(parts, "version") + 1) % VERSIONS : 0;
-        return next + ":" + epoch.map(String::valueOf).orElse("") + ":" + taken + ":" + read + ":" + repeats.before()
-                + ":" + firstPartitions + ":" + version + ":" + repeats.since()
-                + (witness == null ? "" : ":" + (next - witness.offset()) + ":" + witness.hash());
+        long version =
+                fieldsOf(stored).map(at -> (at[DECIMAL_FIELDS] + 1) % VERSIONS).orElse(0L);
+        return next + ":" + trail.epoch().map(String::valueOf).orElse("") + ":" + taken + ":" + read + ":"
+                + repeats.before() + ":" + firstPartitions
+                + textOf(version, repeats.since(), lost.before, lost.epoch)
+                + Stream.of(trail.last(), trail.anchor())
+                        .map(witness -> witness == null ? "::" : textOf(next - witness.offset(), witness.hash()))
+                        .collect(Collectors.joining());
+    }
+
+    private static String textOf(long... fields) {
+        return Arrays.stream(fields)
+                .mapToObj(field -> ":" + Long.toString(field, RADIX))
+                .collect(Collectors.joining());
     }
 
     Place repeating(Repeats more) {
-        return new Place(next, epoch, taken, read, repeats.and(more.from(read)), firstPartitions, witness);
+        return new Place(next, taken, read, repeats.and(more.from(read)), firstPartitions, trail, lost);
     }
 
     /** The offset after the last message of which this group may have saved anything. */
     long reached() {
-        return Math.max(Math.max(read, repeats.before()), taken > 0 ? next + 1 : 0);
+        return Math.max(Math.max(read, repeats.before()), Math.max(lost.before, taken > 0 ? next + 1 : 0));
     }
 
     /**
      * The stamp from which an operator may have erased a number in the belief that this message was done with. Nothing if
      * the message is new.
      */
-    OptionalLong repeatedSince(long offset) {
-        if (offset < read) {
+    OptionalLong repeatedSince(ConsumerRecord<?, ?> message) {
+        long offset = message.offset();
+        if (offset < read || (offset < lost.before && message.leaderEpoch().orElse(0) <= lost.epoch)) {
             return OptionalLong.of(0);
         }
         return offset < repeats.before() ? OptionalLong.of(repeats.since()) : OptionalLong.empty();
@@ -111,9 +134,8 @@ record Place(
         boolean isWhole = records >= good.records().size();
         return movedTo(
                 good.original().offset() + (isWhole ? 1 : 0),
-                good.original().leaderEpoch(),
                 isWhole ? 0 : records,
-                good.witness());
+                trail.to(good.original().leaderEpoch(), good.witness()));
     }
 
     Place after(Message message) {
@@ -121,28 +143,26 @@ record Place(
             case Message.Good good -> within(good, good.records().size());
             case Message.Bad bad -> readTo(bad.original().offset() + 1);
             case Message.Skip(var to, int _, Witness last) ->
-                next == read && to.offset() > read
-                        ? movedTo(to.offset(), to.leaderEpoch(), 0, last == null ? witness : last)
+                next == read && to.offset() >= (taken > 0 ? next + 1 : next)
+                        ? movedTo(to.offset(), 0, trail.to(to.leaderEpoch(), last))
                         : readTo(to.offset());
-            case Message.Rewind(long to) ->
-                next < to
-                        ? new Place(
-                                next,
-                                epoch,
-                                taken,
-                                Math.min(read, to),
-                                new Repeats(Math.min(repeats.before(), to), repeats.since()),
-                                firstPartitions,
-                                witness)
-                        : at(new OffsetAndMetadata(to), firstPartitions);
+            case Message.Rewind(long to) -> cutAt(to);
         };
     }
 
-    private Place movedTo(long offset, Optional<Integer> itsEpoch, int itsTaken, @Nullable Witness itsWitness) {
-        return new Place(offset, itsEpoch, itsTaken, Math.max(read, offset), repeats, firstPartitions, itsWitness);
+    private Place cutAt(long to) {
+        Lost more = new Lost(reached(), Math.max(lost.epoch, trail.epoch().orElse(0)));
+        Repeats left = new Repeats(Math.min(repeats.before(), to), repeats.since());
+        return next < to
+                ? new Place(next, taken, Math.min(read, to), left, firstPartitions, trail, more)
+                : new Place(to, 0, to, Repeats.NONE, firstPartitions, trail.cutAt(to), more);
+    }
+
+    private Place movedTo(long offset, int itsTaken, Trail itsTrail) {
+        return new Place(offset, itsTaken, Math.max(read, offset), repeats, firstPartitions, itsTrail, lost);
     }
 
     private Place readTo(long offset) {
-        return new Place(next, epoch, taken, Math.max(read, offset), repeats, firstPartitions, witness);
+        return new Place(next, taken, Math.max(read, offset), repeats, firstPartitions, trail, lost);
     }
 }

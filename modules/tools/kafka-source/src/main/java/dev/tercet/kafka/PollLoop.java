@@ -109,7 +109,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         if (topics.areUnchanged(touched)) {
             deliver(ready);
             if (!uncommitted.isEmpty()) {
-                commits.commit(uncommitted, assignment.site(), assignment.token(), topics);
+                commits.commit(uncommitted, assignment.writer(), topics);
             }
         }
         applyBackpressure();
@@ -255,7 +255,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         return assignment.placed().stream()
                 .filter(partition -> partition.isPlaceStored()
                         && !commits.shows(
-                                partition.name, partition.place().read(), assignment.site(), assignment.token()))
+                                partition.name,
+                                partition.place().read(),
+                                topics.of(partition.name.topic()),
+                                assignment.writer()))
                 .collect(Collectors.toMap(
                         partition -> partition.name,
                         partition -> partition.place().read()));

@@ -59,14 +59,19 @@ final class Starts {
     boolean canTell(@Nullable Commit commit) {
         return offsets.unheard().isEmpty()
                 || commit instanceof Commit.Inherited
-                || (commit instanceof Commit.Advice advice && !offsets.unheard().contains(advice.site()));
+                || (commit instanceof Commit.Advice advice
+                        && !offsets.unheard().contains(advice.writer().site()));
     }
 
-    /** The offset after the last message that any group may have saved. */
-    long reached(int partition, Logs.Extent log) {
+    /** The offset after the last message that any group may have saved, apart from what this one entry says. */
+    long reached(int partition, Logs.Extent log, Offsets.@Nullable Entry own) {
         return Math.min(
                 log.end(),
-                in(partition).mapToLong(one -> one.place.reached()).max().orElse(0));
+                in(partition)
+                        .filter(one -> !one.entry.equals(own))
+                        .mapToLong(one -> one.place.reached())
+                        .max()
+                        .orElse(0));
     }
 
     /**
@@ -91,7 +96,9 @@ final class Starts {
                 && partition < firstPartitions
                 && (commit == null || commit instanceof Commit.ByHand);
         boolean isMirrored = mirrorStamp > (own != null ? since : lastStampOf(in(partition), lastStamp));
-        long before = isUnknown || isFromMirror || isMirrored ? log.end() : reached(partition, log);
+        long before = isUnknown || isFromMirror || isMirrored
+                ? log.end()
+                : reached(partition, log, own == null ? null : own.entry);
         // A commit that is ahead shows that the site has lost batches.
         long committed = advice != null ? advice.offset().offset() : 0;
         long sent = own == null && commit instanceof Commit.Inherited old ? old.sentBefore() : 0;
@@ -104,9 +111,9 @@ final class Starts {
     private boolean isOwn(Known known, Commit.@Nullable Advice advice) {
         String owner = known.entry.owner();
         boolean isVouchedFor = advice != null
-                && (advice.token() == null
+                && (advice.writer().token() == null
                         ? advice.offset().offset() == known.place.read()
-                        : advice.token().equals(owner));
+                        : advice.writer().token().equals(owner));
         return known.entry.group().equals(group) && (owner == null || owner.equals(offsets.asker()) || isVouchedFor);
     }
 

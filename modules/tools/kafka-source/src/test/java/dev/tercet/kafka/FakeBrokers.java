@@ -32,6 +32,7 @@ import org.apache.kafka.common.record.TimestampType;
 final class FakeBrokers implements Logs {
     final Map<String, Map<TopicPartition, OffsetAndMetadata>> commits = new HashMap<>();
     Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
+    volatile String clusterId = "first";
     boolean isTopicMissing;
     boolean failsCommits;
     KafkaException fetchFailure;
@@ -93,6 +94,27 @@ final class FakeBrokers implements Logs {
                 .collect(Collectors.toMap(
                         name -> name,
                         name -> new Extent(start, log(name.partition()).size(), epoch)));
+    }
+
+    List<ConsumerRecord<byte[], byte[]>> replica() {
+        return List.copyOf(log(0));
+    }
+
+    /** The replica leads, though it lacks the epochs since it was made. */
+    synchronized void electUncleanly(List<ConsumerRecord<byte[], byte[]>> replica) {
+        logs.put(0, new ArrayList<>(replica));
+        epoch++;
+    }
+
+    /** The same messages, under another id in another Kafka cluster. */
+    void becomeAMirror() {
+        topicId = Optional.of(new Uuid(3, 3));
+        clusterId = "mirror";
+    }
+
+    @Override
+    public String clusterId() {
+        return clusterId;
     }
 
     @Override
@@ -169,13 +191,17 @@ final class FakeBrokers implements Logs {
 
         private void validate(TopicPartition name) {
             OffsetAndMetadata position = positions.get(name);
-            long endOfEpoch = log(name.partition()).stream()
+            var throughEpoch = log(name.partition()).stream()
                     .filter(message -> message.leaderEpoch().orElseThrow()
                             <= position.leaderEpoch().orElse(epoch))
-                    .count();
-            if (position.leaderEpoch().isPresent() && endOfEpoch < position.offset()) {
+                    .toList();
+            if (position.leaderEpoch().isPresent() && throughEpoch.size() < position.offset()) {
+                Optional<Integer> found = throughEpoch.isEmpty()
+                        ? Optional.empty()
+                        : throughEpoch.getLast().leaderEpoch();
                 throw new LogTruncationException(
-                        Map.of(name, position.offset()), Map.of(name, new OffsetAndMetadata(endOfEpoch)));
+                        Map.of(name, position.offset()),
+                        Map.of(name, new OffsetAndMetadata(throughEpoch.size(), found, "")));
             } else if (position.offset() < start
                     || position.offset() > log(name.partition()).size()) {
                 throw new OffsetOutOfRangeException(Map.of(name, position.offset()));

@@ -16,11 +16,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Keeps offsets with batches, as the lanes do. */
 final class FakeCluster {
     private static final int LANES = 2;
+    private static final long LEASE_MILLIS = 5_000;
     private static final String SALT = "salt";
 
     record Key(String topic, String group, int partition, String site, String owner) {}
@@ -39,11 +41,13 @@ final class FakeCluster {
     /** Batches are refused until it is done, and an interrupt does not call them back. */
     volatile CompletableFuture<Void> gate = CompletableFuture.completedFuture(null);
 
-    volatile boolean retriesOnceMore;
+    volatile long now = System.currentTimeMillis();
 
     private long stamp;
 
+    /** It outwaits the lease of any replay. */
     synchronized void erase(long number) {
+        now += LEASE_MILLIS + 1;
         stamp++;
         erasures.add(new Privacy.Order(stamp, stamp, List.of(Privacy.fingerprint(SALT, number))));
         saved.removeIf(record -> List.of(record.split(",")).contains(Long.toString(number)));
@@ -106,14 +110,7 @@ final class FakeCluster {
 
     Destination at(String site, String token, boolean allowsUnlisted) {
         ErasedNumbers erased = new ErasedNumbers(
-                cursor -> {
-                    if (!mayReadErasures) {
-                        throw new TercetException(ErrorCode.FORBIDDEN, "not with this role");
-                    }
-                    return page(cursor);
-                },
-                cursor -> Privacy.Matches.of(page(cursor), List.of()),
-                allowsUnlisted);
+                cursor -> Privacy.Check.of(now + LEASE_MILLIS, page(cursor), mayReadErasures), allowsUnlisted);
         return new Destination() {
             @Override
             public Offsets offsetsIn(String topicId) {
@@ -121,29 +118,27 @@ final class FakeCluster {
             }
 
             @Override
-            public long save(Offsets.Head head, Edges records, Consumer<String> onRetry) {
+            public long save(Offsets.Head head, Edges records, LongSupplier latestStamp, Consumer<String> onRetry) {
                 CompletableFuture<Void> own = gate;
+                long notAfter = latestStamp.getAsLong();
                 if (!own.isDone()) {
                     onRetry.accept("the buffers are full");
                     own.join();
-                    if (retriesOnceMore) {
-                        onRetry.accept("the buffers are still full");
-                    }
                 }
-                return saveAt(site, token, head, records);
+                return notAfter < now ? save(head, records, latestStamp, onRetry) : saveAt(site, token, head, records);
             }
 
             @Override
             public void awaitCounted(long counted) {}
 
             @Override
-            public Map<Long, Long> erasedAmong(long[] numbers, long since) {
+            public ErasedNumbers.Found erasedAmong(long[] numbers, long since) {
                 return erased.among(numbers, since);
             }
 
             @Override
             public long now() {
-                return System.currentTimeMillis();
+                return now;
             }
         };
     }

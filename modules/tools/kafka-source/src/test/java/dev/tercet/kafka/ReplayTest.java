@@ -186,7 +186,7 @@ class ReplayTest extends Rig {
         setCommit(new OffsetAndMetadata(0));
         cluster.mayReadErasures = false;
         start();
-        assertEndsWith(ErrorCode.FORBIDDEN, "backfill");
+        assertEndsWith(ErrorCode.FORBIDDEN, "--checks-erasures");
         assertThat(cluster.saved).containsExactly("1,2", "4,5");
     }
 
@@ -240,7 +240,7 @@ class ReplayTest extends Rig {
     @Test
     void soIsAMirrorsBacklog() {
         setCommit(firstCommit);
-        brokers.topicId = Optional.of(new Uuid(3, 3));
+        brokers.becomeAMirror();
         startAndRunTo(4);
         assertThat(letters).containsExactly("7,3", "7,9");
     }
@@ -275,12 +275,13 @@ class ReplayTest extends Rig {
         runTo(4);
         OffsetAndMetadata old = commit();
         Optional<Uuid> first = brokers.topicId;
-        brokers.topicId = Optional.of(new Uuid(3, 3));
+        brokers.becomeAMirror();
         publish("8,1");
         startAndRunTo(5);
         cluster.erase(8);
 
         brokers.topicId = first;
+        brokers.clusterId = "first";
         setCommit(Map.of("copied", commit(), "by hand", new OffsetAndMetadata(4), "old", old)
                 .get(way));
         publish("5,6");
@@ -351,7 +352,6 @@ class ReplayTest extends Rig {
         brokers.stableEnd = 1;
         startAndRunTo(1);
         cluster.gate = new CompletableFuture<>();
-        cluster.retriesOnceMore = true;
         brokers.mostInAPoll = 3;
         brokers.stableEnd = Long.MAX_VALUE;
         stepUntil(KafkaSource.Progress::paused);
@@ -396,7 +396,8 @@ class ReplayTest extends Rig {
         for (Offsets.Advance advance : List.of(
                 new Offsets.Advance(topic, "tercet", List.of(new Offsets.Move(0, null, "5:1:0:5:0:1"))),
                 new Offsets.Advance(topic, "billing", List.of(new Offsets.Move(0, null, "42"))))) {
-            cluster.at("oslo", "other", false).save(new Offsets.Head(advance, List.of()), new Edges(0), _ -> {});
+            cluster.at("oslo", "other", false)
+                    .save(new Offsets.Head(advance, List.of()), new Edges(0), () -> Long.MAX_VALUE, _ -> {});
         }
         startAndRunTo(5);
         assertThat(Stream.concat(cluster.saved.stream(), letters.stream())).containsOnly("1,2", "4,5", "7,9", "5,6");
@@ -456,5 +457,69 @@ class ReplayTest extends Rig {
         assertEndsWith(ErrorCode.HISTORY_GONE, "restored from a copy");
         brokers.isCompacted = true;
         assertNothingIsRepeated();
+    }
+
+    @Test
+    void ifTheCopyWasMadeBetweenTwoEpochsTheSourceGoesBackToThere() {
+        runTo(4);
+        brokers.electLeader();
+        publish("5,6", "5,7");
+        runTo(6);
+        brokers.putBack(4, 2);
+        publish("8,10", "8,11", "8,12");
+        startAndRunTo(7);
+        assertThat(cluster.saved).endsWith("5,7", "8,10", "8,11", "8,12");
+    }
+
+    /** The first replica has two calls that the second lacks, and a number in them is erased. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void aReplicaThatReturnsWithItsLostEndLosesNothingAndUndoesNoErasure(int meanwhile) {
+        runTo(4);
+        var behind = brokers.replica();
+        publish("8,1", "5,6");
+        runTo(6);
+        cluster.erase(8);
+        var ahead = brokers.replica();
+        brokers.electUncleanly(behind);
+        publish(copies(meanwhile, "9,1"));
+        runTo(4 + meanwhile);
+
+        brokers.electUncleanly(ahead);
+        publish("8,2", "8,3");
+        runTo(8);
+        assertThat(cluster.saved).contains("8,2", "8,3").doesNotContain("8,1");
+        assertThat(letters).containsExactly("8,1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostEndIsAlsoNoticedStraightAfterAnotherOrAReset(boolean isReset) {
+        publish("5,6");
+        runTo(5);
+        if (isReset) {
+            setCommit(new OffsetAndMetadata(4));
+            brokers.stableEnd = 4;
+            start();
+        } else {
+            brokers.loseFrom(4);
+        }
+        runTo(4);
+        runFor(1);
+        brokers.stableEnd = Long.MAX_VALUE;
+        brokers.loseFrom(2);
+        publish("8,10", "8,11", "8,12", "8,13");
+        startAndRunTo(6);
+        assertThat(cluster.saved).contains("8,10", "8,11", "8,12", "8,13");
+    }
+
+    @Test
+    void aCommitThatOutlivesItsTopicIsNoMirrors() {
+        OffsetAndMetadata stale = commit();
+        brokers.createTopicAgain();
+        setCommit(stale);
+        publish("8,10", "8,11", "8,12", "8,13");
+        startAndRunTo(4);
+        assertThat(cluster.saved).contains("8,10", "8,11", "8,12", "8,13");
     }
 }

@@ -138,7 +138,19 @@ class KafkaSourceTest {
                                 "--nodes-per-site=1")
                         .exitsWith(0);
                 LocalCluster restored = LocalCluster.open(directory);
-                try (Program _ = source(broker, restored, "--topic=calls")) {
+                String token = Program.tercet(
+                                folder,
+                                "token",
+                                "create",
+                                "--name=source",
+                                "--role=ingest",
+                                "--checks-erasures",
+                                "-c",
+                                directory)
+                        .exitsWith(0)
+                        .out()
+                        .strip();
+                try (Program _ = source(broker, restored, "--topic=calls", "--token=" + token)) {
                     await("the replay is committed", () -> committed(admin) == 11);
                 }
                 assertThat(restored.client()

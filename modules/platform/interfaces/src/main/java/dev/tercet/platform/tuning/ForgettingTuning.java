@@ -88,6 +88,12 @@ public final class ForgettingTuning extends DerivedSection {
     /** A bookie replaces its files this often within {@code erasure_s}. Trimmed records need three, and each writes 140 MB. */
     private static final int PURGES_PER_BOUND = 24;
 
+    /** A replay's batch has this long from its check against the erasures to its stamp. A lane decides within that. */
+    public final long replayLeaseMillis = deadlines.refusalMillis;
+
+    /** The lease is written only this often. An erasure during a replay waits for both together at most. */
+    public final long renewLeaseMillis = 2_000;
+
     /** The node that takes an erasure has this long to list it, before the lane's leader does. */
     public final long listingGraceMillis = deadlines.refusalMillis;
 
