@@ -49,7 +49,8 @@ final class ColumnNumbers {
         this.file = file;
         this.mayBeginWithHeader = heading.columns() == null;
         this.delimiter = heading.delimiter();
-        this.hasCommentsAsSnaps = heading.isBelowComments() && (delimiter == Fields.BLANKS || delimiter == '\t');
+        this.hasCommentsAsSnaps =
+                heading.source() == Heading.Source.SNAP && (delimiter == Fields.BLANKS || delimiter == '\t');
     }
 
     void add(List<String> row, Columns ends, long line) {
@@ -88,7 +89,7 @@ final class ColumnNumbers {
         }
     }
 
-    /** Many of SNAP's lists begin with the edge {@code 0 1}, below comments or as the first of ids that go on in order. */
+    /** Many of SNAP's lists begin with the edge {@code 0 1}, below its own comments or as the first of ids that go on in order. */
     private boolean isAsPublished() {
         return hasCommentsAsSnaps
                 ? leastId <= 2

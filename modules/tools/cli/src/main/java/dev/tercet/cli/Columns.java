@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,6 +34,8 @@ record Columns(int first, int second) {
             "u v",
             "i j",
             "1 2");
+    private static final Set<String> USUAL_WORDS =
+            USUAL_NAMES.stream().flatMap(pair -> Stream.of(pair.split(" "))).collect(Collectors.toSet());
     private static final Pattern FILLER = Pattern.compile("[^a-z0-9]|node|vertex|user|party|number|msisdn|id");
     private static final Pattern ATTRIBUTE = Pattern.compile(
             "(?i)|t|ts|w|.*(time|timestamp|date|weight)|duration|seconds|rating|sign|label|type|value|count");
@@ -59,15 +63,15 @@ record Columns(int first, int second) {
 
     /** The one pair of names that is usual for the two ends, such as {@code source} and {@code target}. */
     static Optional<Columns> usual(List<String> header, Layout layout) {
-        List<String> bare = header.stream()
-                .map(name -> FILLER.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""))
-                .toList();
+        List<String> bare = header.stream().map(Columns::bare).toList();
         boolean hasOtherPair =
                 header.stream().filter(name -> !isAttribute(name)).count() >= 4;
         List<Columns> pairs = USUAL_NAMES.stream()
                 // Among other columns, from and to may be times, and a wrong guess in an ingest cannot be undone.
                 .filter(pair -> layout.isEdgeList() || header.size() == 2 || pair.startsWith("call"))
                 .filter(pair -> !(hasOtherPair && pair.equals("from to")))
+                // Unnamed columns are numbered from 0.
+                .filter(pair -> !(bare.contains("0") && pair.equals("1 2")))
                 .flatMap(pair -> named(Arrays.asList(pair.split(" ")), bare).stream())
                 .toList();
         return pairs.size() == 1 ? Optional.of(pairs.getFirst()) : Optional.empty();
@@ -100,6 +104,15 @@ record Columns(int first, int second) {
             return file.badRequest(
                     "must have exactly one column named " + name + has + ". If that is no header, " + BY_POSITION);
         });
+    }
+
+    /** Whether headers often have this word. */
+    static boolean isUsualName(String word) {
+        return USUAL_WORDS.contains(bare(word)) || isAttribute(word);
+    }
+
+    private static String bare(String name) {
+        return FILLER.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
     }
 
     static boolean isAttribute(String name) {

@@ -1,11 +1,9 @@
 package dev.tercet.cli;
 
 import dev.tercet.reading.SubscriberReader;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Refuses a file without a header unless it is plainly an edge list: all its rows are alike, the first is no line of sizes,
@@ -29,14 +27,8 @@ final class EdgeListShape {
     private final InputFile file;
     private final boolean beginsWithEdge;
 
-    /** There are none for bare pairs of numbers. */
-    private final List<ValueSketch> columns = new ArrayList<>();
-
-    /** For each two columns, the rows in which they are equal. */
-    private final long[][] equalRows = new long[MOST_COLUMNS][MOST_COLUMNS];
-
-    /** The hashes of the current row. */
-    private final int[] values = new int[MOST_COLUMNS];
+    /** It has no columns for bare pairs of numbers. */
+    private SharedValues columns = new SharedValues(0);
 
     private final Set<String> firstIds = new HashSet<>();
     private final Set<String> laterIds = new HashSet<>();
@@ -45,6 +37,9 @@ final class EdgeListShape {
     private long rows;
     private long greatestLaterId;
     private long laterImbalance;
+
+    /** Some formats end a list with a row of zeros. */
+    private boolean endsInZeros;
 
     /** The rows above the first comment or empty line among them, or 0. */
     private long rowsOfFirstSection;
@@ -64,8 +59,7 @@ final class EdgeListShape {
         if (rows++ == 0) {
             firstRow = row;
             firstLine = line;
-            IntStream.range(0, row.size() > 2 || hasWords() ? row.size() : 0)
-                    .forEach(_ -> columns.add(new ValueSketch()));
+            columns = new SharedValues(row.size() > 2 || hasWords() ? Math.min(row.size(), MOST_COLUMNS) : 0);
         } else {
             noteLater(row);
         }
@@ -78,10 +72,10 @@ final class EdgeListShape {
             throw file.badLine(
                     line,
                     "it has " + row.size() + " fields, and line " + firstLine + " has " + firstRow.size() + NOT_PLAIN);
-        } else if (columns.size() > MOST_COLUMNS) {
+        } else if (firstRow.size() > MOST_COLUMNS) {
             throw file.badLine(line, "it has over " + MOST_COLUMNS + " fields" + NOT_PLAIN);
-        } else if (!columns.isEmpty()) {
-            sketch(row);
+        } else {
+            columns.add(row);
         }
     }
 
@@ -96,7 +90,7 @@ final class EdgeListShape {
                     firstLine,
                     "this may be the numbers of vertices and edges. If so, take it out. If it is an edge, move it further"
                             + " down");
-        } else if (!columns.isEmpty()) {
+        } else if (columns.width() > 0) {
             requireEndsFirst();
         }
     }
@@ -135,36 +129,23 @@ final class EdgeListShape {
         long second = number(row.get(1));
         greatestLaterId = Math.max(greatestLaterId, Math.max(first, second));
         laterImbalance += first - second;
-    }
-
-    private void sketch(List<String> row) {
-        for (int column = 0; column < Math.min(row.size(), columns.size()); column++) {
-            String field = row.get(column).strip();
-            values[column] = (field.endsWith(".0") ? field.substring(0, field.length() - 2) : field).hashCode();
-            if (!field.isEmpty()) {
-                columns.get(column).add(values[column]);
-            }
-            for (int earlier = 0; earlier < column; earlier++) {
-                equalRows[earlier][column] += values[earlier] == values[column] ? 1 : 0;
-            }
-        }
+        endsInZeros = first == 0 && second == 0;
     }
 
     /** The two ends draw on the same ids, and are seldom equal in one row. */
     private void requireEndsFirst() {
-        double ofEnds = columns.get(0).likeness(columns.get(1));
+        double ofEnds = columns.ofEnds();
         // In lists of neighbours, each vertex begins one line. In a transposed list, the columns outnumber the rows.
-        double enough = rows < columns.size() ? 0 : rows >= ENOUGH_ROWS && beginsEachLineAnew() ? ofEnds / 2 : ofEnds;
-        for (int second = 2; second < columns.size(); second++) {
+        double enough = rows < columns.width() ? 0 : rows >= ENOUGH_ROWS && beginsEachLineAnew() ? ofEnds / 2 : ofEnds;
+        for (int second = 2; second < columns.width(); second++) {
             for (int first = 0; first < second; first++) {
-                double likeness = columns.get(first).likeness(columns.get(second));
-                if (likeness > 0 && likeness >= enough && equalRows[first][second] <= equalRows[0][1] + rows / 10) {
+                if (columns.mayBeEnds(first, second, enough)) {
                     throw file.badRequest("has the same ids in its columns " + (first + 1) + " and " + (second + 1)
                             + ", which may be the ends as well as the first two" + NOT_PLAIN);
                 }
             }
         }
-        if (ofEnds == 0 && hasWords() && (columns.size() > 2 || rows >= ENOUGH_ROWS)) {
+        if (ofEnds == 0 && hasWords() && (columns.width() > 2 || rows >= ENOUGH_ROWS)) {
             throw file.badRequest("has words, and no id that is in both of its first two columns" + NOT_PLAIN);
         }
     }
@@ -188,7 +169,9 @@ final class EdgeListShape {
         boolean isTheirCount =
                 rows <= SAMPLE_ROWS ? vertices == laterIds.size() : vertices >= laterIds.size() && vertices < 2 * rows;
         return (isTheirCount || vertices >= Math.max(1, greatestLaterId))
-                && (edges == rows - 1 || (laterImbalance == 0 && 2 * edges == rows - 1));
+                && (edges == rows - 1
+                        || (endsInZeros && edges == rows - 2)
+                        || (laterImbalance == 0 && 2 * edges == rows - 1));
     }
 
     private static long number(String field) {

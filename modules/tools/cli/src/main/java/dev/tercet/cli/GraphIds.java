@@ -49,6 +49,7 @@ final class GraphIds implements Ids {
 
     private final ObjectIntHashMap<String> indexes = new ObjectIntHashMap<>();
     private final List<String> names = new ArrayList<>();
+    private final HeadersAmongNames headers = new HeadersAmongNames(names);
     /** By the number of digits in an id, how long such ids have been with their leading zeros, or 0. */
     private final int[] widths = new int[Long.toUnsignedString(-1).length() + 1];
 
@@ -83,7 +84,17 @@ final class GraphIds implements Ids {
             firstLists += LIST.matcher(first).find() ? 1 : 0;
             secondLists += LIST.matcher(second).find() ? 1 : 0;
         }
-        sink.add(read(first), read(second));
+        long one = read(first);
+        long other = read(second);
+        if (hasNames) {
+            headers.add((int) one, (int) other, namedRows == 1);
+        }
+        sink.add(one, other);
+    }
+
+    /** The two words of a row that was taken for an edge, and is probably a header. */
+    Optional<String> laterHeader() {
+        return headers.found();
     }
 
     /** Whether many names of the second column have several parts or brackets, unlike those of the first. */

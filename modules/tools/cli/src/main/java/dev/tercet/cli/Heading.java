@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,15 +26,21 @@ import org.jspecify.annotations.Nullable;
  * @param columns null if each row is just a pair, which may have a delimiter of its own
  * @param firstRow a line that has been read, and turned out to be a row
  * @param declaredRows how many rows the file says that it has, if it does
- * @param isBelowComments whether there is no header, and comments stand above the first row
+ * @param source what wrote the file, if its comments say so
  */
 record Heading(
         List<String> names,
         @Nullable Columns columns,
         char delimiter,
         @Nullable String firstRow,
-        OptionalLong declaredRows,
-        boolean isBelowComments) {
+        Optional<RowCount> declaredRows,
+        Source source) {
+    enum Source {
+        UNKNOWN,
+        SNAP,
+        MATRIX_MARKET
+    }
+
     static final String HEADER_OR_ROW =
             " may be a header or an edge. Name a header's two columns with --columns, or give --no-header";
     static final String COMMENT_OR_ROW = "an id begins as a comment does, so rows may be taken for comments. Begin each"
@@ -45,13 +50,17 @@ record Heading(
     private static final Pattern NUMBER = Pattern.compile("[-+(]*[0-9][0-9 ().-]*([eE][+-]?[0-9]+)?");
     private static final Pattern BEGINS_WITH_NUMBER = Pattern.compile("[\\s\"'=+(-]*[0-9]");
     private static final Pattern NOT_TEXT = Pattern.compile("[\\x00-\\x08\\x0e-\\x1a]");
-    private static final Pattern KONECT = Pattern.compile("%\\s*a?sym\\s+\\w+");
+    private static final Pattern KONECT = Pattern.compile("%\\s*a?sym\\s+[\\w-]+");
+    private static final Pattern WITH_REMOVALS = Pattern.compile("%\\s*a?sym\\s+dynamic");
+    private static final Pattern MATRIX_MARKET = Pattern.compile("(?i)%+\\s*matrix ?market\\s+(matrix|vector).*");
+    private static final Pattern SNAP = Pattern.compile("Nodes:|FromNodeId");
+    private static final Pattern RULE = Pattern.compile("[-+|:, \t]*");
     private static final Pattern ATTRIBUTES = Pattern.compile("[\\s,;|]\\{(['\"].*)?}\\s*$");
     private static final Pattern LAST_COMMENT = Pattern.compile("(?<=\\S)\\s+# .*");
     private static final Pattern TWO_MODES = Pattern.compile("(?i)[%#]\\s*(bip|bipartite|two-mode)\\b.*");
 
     Heading(List<String> names, @Nullable Columns columns, char delimiter, @Nullable String firstRow) {
-        this(names, columns, delimiter, firstRow, OptionalLong.empty(), false);
+        this(names, columns, delimiter, firstRow, Optional.empty(), Source.UNKNOWN);
     }
 
     static Heading read(InputFile file, Layout layout, Lines lines) throws IOException {
@@ -68,6 +77,20 @@ record Heading(
                                 .replaceAll("[0-9]+", Matcher.quoteReplacement("\\E[0-9]+\\Q")))
                         .collect(Collectors.joining("|")))
                 .asMatchPredicate();
+    }
+
+    /** R's write.table begins each row with its number, and gives that column no name. */
+    Heading withRowNames(Columns ends) {
+        return new Heading(
+                Stream.concat(Stream.of(""), names.stream()).toList(),
+                new Columns(ends.first() + 1, ends.second() + 1),
+                delimiter,
+                null);
+    }
+
+    /** Such a line parts a database's or Markdown's table from its header. */
+    static boolean isRule(String line) {
+        return line.contains("---") && RULE.matcher(line).matches();
     }
 
     static boolean isNumber(String field) {
@@ -124,7 +147,7 @@ record Heading(
 
         Heading run() throws IOException {
             for (String line; titles.size() < MAX_TITLE_LINES && (line = lines.beginRow()) != null; ) {
-                if (line.isBlank()) {
+                if (line.isBlank() || isRule(line)) {
                     continue;
                 }
                 Optional<Heading> header = layout.noHeader() ? Optional.empty() : asHeader(line);
@@ -205,7 +228,7 @@ record Heading(
                     requireUnlikeRow(names, fields(row, delimiter), columns);
                 }
                 return new Heading(names, columns, delimiter, row);
-            } else if (comments.stream().anyMatch(comment -> comment.startsWith("%%MatrixMarket"))) {
+            } else if (comments.stream().anyMatch(MATRIX_MARKET.asMatchPredicate())) {
                 if (fields.size() != 3 || !fields.get(0).equals(fields.get(1))) {
                     throw file.badLine(lines.rowLine(), "only a square matrix of coordinates is read as a graph");
                 }
@@ -214,10 +237,11 @@ record Heading(
                         Columns.LEADING,
                         delimiter,
                         null,
-                        OptionalLong.of(SubscriberReader.digits(fields.get(2))),
-                        false);
+                        Optional.of(new RowCount(SubscriberReader.digits(fields.get(2)), false)),
+                        Source.MATRIX_MARKET);
             } else if (layout.columns().isEmpty() && comments.stream().anyMatch(KONECT.asMatchPredicate())) {
-                return new Heading(List.of(), Columns.LEADING, Fields.BLANKS, row);
+                return new Heading(
+                        List.of(), Columns.LEADING, Fields.BLANKS, row, RowCount.ofKonect(comments), Source.UNKNOWN);
             }
             for (String comment : comments.reversed()) {
                 String text = comment.replaceFirst("^[#%]+\\s*((?i)(columns|fields|format)\\s*:\\s*)?", "");
@@ -231,8 +255,8 @@ record Heading(
                     layout.columns().isEmpty() ? null : Columns.of(file, layout, fields),
                     delimiter,
                     row,
-                    OptionalLong.empty(),
-                    !comments.isEmpty());
+                    RowCount.ofSnap(comments),
+                    comments.stream().anyMatch(SNAP.asPredicate()) ? Source.SNAP : Source.UNKNOWN);
         }
 
         /** Among names or hashes, the lines above the first that begins with a digit may all be rows. */
@@ -287,6 +311,10 @@ record Heading(
                 throw file.badLine(
                         lines.rowLine(),
                         "this says that the graph has two modes, whose columns may be numbered separately. Such a graph has no triangles");
+            } else if (WITH_REMOVALS.matcher(comment).matches()) {
+                throw file.badLine(
+                        lines.rowLine(),
+                        "this says that some rows remove an edge. Write out the edges that there are at one time");
             } else if (comments.size() == MAX_TITLE_LINES) {
                 comments.remove(1);
             }

@@ -54,13 +54,19 @@ final class ParquetRows {
             if (time != null) {
                 requireKnownZone(file, parquet, when, time.times().zone());
             }
+            GuessedEnds guess = new GuessedEnds(
+                    file,
+                    layout,
+                    records.ids().areTelephoneNumbers() ? List.of() : plainColumns(parquet.getFileSchema()),
+                    found);
             Set<String> unsigned = unsignedColumns(parquet.getFileSchema());
             double bytesPerRow =
                     (double) opened.bytes() / parquet.getFileMetaData().numRows();
             try (RowReader rows = parquet.buildRowReader()
                     .projection(projection(
                             parquet.getFileSchema(),
-                            Stream.concat(columns.stream(), when.stream())
+                            Stream.of(columns, when, guess.columns())
+                                    .flatMap(List::stream)
                                     .distinct()
                                     .toList()))
                     .build()) {
@@ -77,6 +83,7 @@ final class ParquetRows {
                                     .map(name -> valueOf(rows, name, unsigned))
                                     .toList();
                     try {
+                        guess.add(at -> shown(valueOf(rows, header.get(at), unsigned)));
                         records.add(caller, callee, "", times);
                     } catch (Rejected e) {
                         rejects.add(
@@ -91,6 +98,7 @@ final class ParquetRows {
                 }
             }
             requireUnchanged(file, opened);
+            guess.atEnd();
         } catch (TercetException e) {
             throw e;
         } catch (RuntimeException | InternalError e) {
@@ -99,6 +107,13 @@ final class ParquetRows {
             throw new IOException(
                     file.label() + " cannot be read as Parquet: " + Objects.toString(e.getMessage(), e.toString()), e);
         }
+    }
+
+    /** The header, in which a list or a group has no name, since it cannot be an end. */
+    private static List<String> plainColumns(FileSchema schema) {
+        return schema.getRootNode().children().stream()
+                .map(node -> node instanceof SchemaNode.PrimitiveNode ? node.name() : "")
+                .toList();
     }
 
     private static Set<String> unsignedColumns(FileSchema schema) {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param bytesRead is told how much more of the file has been read, before decompression
  */
 record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongConsumer bytesRead) {
+    /** The halves of a hundred million random ids share a hundredth of their values by chance. */
+    private static final double SHARED_BY_HALVES = 0.1;
+
     enum Format {
         CSV,
         /** Pairs of little-endian 64-bit integers. */
@@ -54,7 +57,9 @@ record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongCo
             try (InputStream in = layout.isEdgeList()
                     ? file.decompress(raw, !isBinary())
                     : file.decompressChecked(raw, !isBinary())) {
-                if (isBinary()) {
+                if (isBinary() && layout.isEdgeList()) {
+                    readBinaryGraph(in, inPairs, sink);
+                } else if (isBinary()) {
                     readBinary(in, inPairs, sink);
                 } else {
                     Lines lines = new Lines(file, in);
@@ -65,6 +70,25 @@ record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongCo
                     records.release();
                 }
             }
+        }
+    }
+
+    /** Read as 64 bits, a pair of 32-bit ids is one large id whose halves draw on the same values. */
+    private void readBinaryGraph(InputStream in, Ids ids, RecordSink sink) throws IOException {
+        ValueSketch upper = new ValueSketch();
+        ValueSketch lower = new ValueSketch();
+        long[] largeOverSmall = {0};
+        readBinary(in, ids, (first, second) -> {
+            largeOverSmall[0] += (first | second) >>> Integer.SIZE == 0 ? -1 : 1;
+            upper.add((int) (first >>> Integer.SIZE));
+            upper.add((int) (second >>> Integer.SIZE));
+            lower.add((int) first);
+            lower.add((int) second);
+            sink.add(first, second);
+        });
+        if (largeOverSmall[0] > 0 && upper.likeness(lower) >= SHARED_BY_HALVES) {
+            throw file.badRequest("seems to hold ids of 32 bits, and only pairs of 64-bit integers are read. Write it"
+                    + " so, or as text");
         }
     }
 

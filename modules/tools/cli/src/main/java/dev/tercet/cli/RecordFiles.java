@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -130,6 +131,11 @@ final class RecordFiles {
         refuseIf(
                 columns == null && anyId.mayHaveListsOfNeighbours(),
                 "the second column seems to hold lists of neighbours, which are not read. Write one edge on each row");
+        Optional<String> header = anyId.laterHeader().map(Words::printable);
+        refuseIf(
+                header.isPresent(),
+                "the row of " + header.orElse("") + " may be the header of a file that was joined on, since no other"
+                        + " edge has either name. Give such files one by one. If it is an edge, rename one of its ends");
         return anyId;
     }
 

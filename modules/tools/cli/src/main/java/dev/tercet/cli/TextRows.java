@@ -40,7 +40,9 @@ final class TextRows {
 
     private List<String> row = List.of();
     private List<String> rowAbove = List.of();
+    private @Nullable GuessedEnds guess;
     private long rows;
+    private long rowsAboveHeader;
     private boolean mayBeCut;
 
     TextRows(InputFile file, Layout layout, Lines lines, Heading heading, Records records, Rejects rejects) {
@@ -105,15 +107,24 @@ final class TextRows {
         }
         columnNumbers.atEnd();
         shape.atEnd();
-        if (heading.declaredRows().orElse(rows) != rows) {
-            throw file.badRequest(
-                    "says that it has " + Words.number(heading.declaredRows().getAsLong()) + " entries, but "
-                            + Words.number(rows) + " follow, so it may have been cut off or joined to another");
+        finishTable();
+        heading.declaredRows().ifPresent(declared -> declared.require(file, rows));
+    }
+
+    private void finishTable() {
+        if (guess != null) {
+            guess.atEnd();
         }
     }
 
     private void readBy(Heading next) {
+        finishTable();
         heading = next;
+        rowsAboveHeader = rows;
+        Columns ends = next.columns();
+        guess = ends == null || records.ids().areTelephoneNumbers()
+                ? null
+                : new GuessedEnds(file, layout, next.names(), ends);
         headers.afterHeader();
         width = 0;
         TimeColumn time = layout.time();
@@ -134,7 +145,9 @@ final class TextRows {
         }
         if (filled == 0) {
             return;
-        } else if (filled < 2) {
+        }
+        rows++;
+        if (filled < 2) {
             throw new Rejected("expected two ids and a delimiter between them, as in 4791234567,4798765432");
         } else if (delimiter == Fields.BLANKS
                 && row.get(0).startsWith("+")
@@ -170,8 +183,20 @@ final class TextRows {
         if (isCommentInTable(line, columns)) {
             headers.comment(line, lines.rowLine(), heading);
             return;
+        } else if ((rows == rowsAboveHeader || line.startsWith("+-")) && Heading.isRule(line)) {
+            return;
+        }
+        Optional<RowCount> footer = RowCount.inFooter(line);
+        if (footer.isPresent()) {
+            footer.get().require(file, rows - rowsAboveHeader);
+            return;
         }
         row = split(line, columns);
+        if (rows == rowsAboveHeader && hasRowName(line)) {
+            readBy(heading.withRowNames(columns));
+            addRow(line, Objects.requireNonNull(heading.columns()));
+            return;
+        }
         int filled = 0;
         while (filled < row.size() && row.get(filled).isBlank()) {
             filled++;
@@ -184,7 +209,22 @@ final class TextRows {
         if (layout.isEdgeList() && layout.columns().isEmpty()) {
             requireNoIdInHeader(columns);
         }
+        if (guess != null) {
+            guess.add(at -> at < row.size() ? row.get(at) : "");
+        }
+        if (heading.source() == Heading.Source.MATRIX_MARKET && row.size() == 3) {
+            GuessedEnds.requireNoZero(row.get(0), row.get(1), row.get(2), Columns.BY_POSITION);
+        }
         take(columns, columns.contains(filled) ? "" : row.get(filled));
+    }
+
+    private boolean hasRowName(String line) {
+        return !heading.names().isEmpty()
+                && row.size() == heading.names().size() + 1
+                && !row.getLast().isBlank()
+                && furtherLines.isEmpty()
+                && line.startsWith("\"" + row.getFirst() + '"')
+                && row.getFirst().matches("[1-9][0-9]{0,5}");
     }
 
     private void take(Columns columns, String label) throws Rejected {

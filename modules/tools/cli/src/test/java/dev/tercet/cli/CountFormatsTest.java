@@ -2,7 +2,10 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -357,6 +360,111 @@ class CountFormatsTest {
                 .mapToObj(i -> i / 10 + " " + random.nextInt(10_000) + " " + random.nextInt(1_000) + "\n")
                 .collect(Collectors.joining());
         assertThat(count(text).out()).contains("\"vertices\":10000");
+    }
+
+    @Test
+    void aHeadersNamesAreHeldAgainstTheValuesBelowThem() throws IOException {
+        String learnt = "person,target,source\n" + rows("n%d,n%d,survey");
+        assertRefused("in both target and person", learnt);
+        assertRight(learnt, "--columns=person,target");
+        assertRefused("--columns", "node0,node1,node2\n" + rows("%d,%d,%d"));
+        assertRight("id,source,target,source_country,target_country\n" + rows("%3$d,n%1$d,n%2$d,c%1$d,c%2$d"));
+        assertRight("caller,callee,billed\n" + rows("%1$d,%2$d,%1$d"));
+    }
+
+    @Test
+    void whatAFileSaysOfItselfIsHeeded() throws IOException {
+        String edges = rows("%d %d");
+        assertRefused("remove an edge", "% asym dynamic\n" + rows("%d %d +1 %d"));
+        assertRefused("9 entries, but 8", "% sym unweighted\n% 9 5 5\n" + edges);
+        assertRefused("9 entries, but 8", "# Nodes: 5 Edges: 9\n" + edges);
+        assertRight("# Nodes: 5 Edges: 8\n" + edges + rows("%2$d %1$d"));
+        for (String banner : List.of("%MatrixMarket", "%%matrixmarket", "%% MatrixMarket")) {
+            String above = banner + " matrix coordinate pattern general\n";
+            assertRight(above + "5 5 8\n" + edges);
+            assertRefused("9 entries, but 8", above + "5 5 9\n" + edges);
+            assertRefused("square", above + "5 6 8\n" + edges);
+        }
+        assertRefused("numbers of vertices and edges", "5 8\n" + edges + "0 0\n");
+    }
+
+    @Test
+    void aWeightOfZeroIsAnEdgeOnlyIfTheUserSaysSo() throws IOException {
+        String matrix = "%%MatrixMarket matrix coordinate real general\n5 5 9\n" + rows("%d %d 0.5");
+        assertRefused("line 11: a weight of 0", matrix + "1 5 0.0e+00\n");
+        assertRight(matrix + "5 5 0\n");
+        assertRight(matrix.replace("0.5", "0") + "1 2 0\n", "--no-header", "--columns=1,2");
+        String table = "source,target,weight\n" + rows("%d,%d,0");
+        assertRefused("line 2: a weight of 0", table);
+        assertRight(table, "--columns=source,target");
+    }
+
+    @Test
+    void theTablesOfDatabasesAndOfRAreRead() throws IOException {
+        String psql = " source | target \n--------+--------\n" + rows("      %d |      %d");
+        assertRight(psql + "(8 rows)\n\n" + psql + "(8 rows)\n");
+        assertRefused("9 entries, but 8", psql + "(9 rows)\n");
+        String rule = "+-----+-----+\n";
+        assertRight(rule + "| src | dst |\n" + rule + rows("|   %d |   %d |") + rule);
+        assertRight("| from | to |\n|:---|---:|\n" + rows("| n%d | n%d |"));
+        assertRight("\"from\" \"to\"\n" + rows("\"%3$d\" %1$d %2$d"));
+        assertRight("\"V1\" \"V2\" \"weight\"\n" + rows("\"%3$d\" %1$d %2$d 0.5"));
+        assertRefused("header's 2 fields", "from to\n" + rows("%3$d %1$d %2$d"));
+    }
+
+    @Test
+    void pairsOf32BitsAreNotTakenForOtherEdges() throws IOException {
+        ByteBuffer narrow = ByteBuffer.allocate(8 * EDGES.length).order(ByteOrder.LITTLE_ENDIAN);
+        ByteBuffer wide = ByteBuffer.allocate(16 * EDGES.length).order(ByteOrder.LITTLE_ENDIAN);
+        Stream.of(EDGES).flatMapToInt(IntStream::of).forEach(id -> {
+            narrow.putInt(id - 1);
+            wide.putLong(id);
+        });
+        assertThat(Run.tercet("count", Files.write(folder.resolve("narrow.bin"), narrow.array()))
+                        .err())
+                .contains("32 bits");
+        assertThat(Run.tercet("count", Files.write(folder.resolve("wide.bin"), wide.array()))
+                        .out())
+                .contains("5 triangles among 8 edges");
+    }
+
+    @Test
+    void aLaterHeaderOfUsualWordsIsNoEdgeAmongNames() throws IOException {
+        String first = "from,to,weight\n" + rows("n%d,n%d,1");
+        for (String header : List.of("source,target,weight", "to,from,weight", "weight,node1,node2", "a,b,w")) {
+            assertRefused("header", first + header + "\n" + rows("n%d,n%d,1") + header + "\n");
+        }
+        assertRight(first.replace("n3", "a").replace("n5", "b"));
+        assertRight(
+                "from,to\n" + "n3,n4\n" + rows("n%d,n%d").replace("n1", "user1").replace("n2", "user2"));
+    }
+
+    @Test
+    void onlySnapsOwnCommentsExcuseAFirstRowOfColumnNumbers() throws IOException {
+        assertRefused("pandas", "# exported on Friday\n0\t1\n" + rows("%d\t%d"));
+    }
+
+    @Test
+    @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a path has no triangle")
+    void aHeaderOfColumnNumbersWithinAnUnsortedListClosesNoTriangle() throws IOException {
+        assertThat(count("1,2\n0,1\n0,2\n").out()).as("a path has no triangle").doesNotContain("\"triangles\":1");
+    }
+
+    /** Users 1 and 2 have rated films 2 and 3. */
+    @Test
+    @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a two-mode graph has no triangle")
+    void aTwoModeGraphThatDoesNotSaySoIsNotMiscounted() throws IOException {
+        assertThat(count("1 2\n1 3\n2 3\n").out())
+                .as("a two-mode graph has no triangle")
+                .doesNotContain("\"triangles\":1");
+    }
+
+    @Test
+    @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a header is no edge")
+    void aLaterHeaderOfUnknownWordsIsNoEdge() throws IOException {
+        assertThat(count("from,to\nann,bo\nwho,whom\nbo,cy\n").out())
+                .as("a header is no edge")
+                .doesNotContain("\"edges\":3");
     }
 
     private static @Nullable String newAdvice(Run refusal, List<String> followed) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.kafka.MessageFormat;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -183,6 +184,16 @@ class SchemaRegistryTest {
         assertThatThrownBy(() -> read("caller,callee", message)).hasMessageContaining("/contexts/NAME");
         url += "/contexts/.oslo";
         assertThat(read("caller,callee", message)).isEqualTo(EDGE);
+    }
+
+    /** The message was written with another registry's schema 1, and its bytes fit this one's too. */
+    @Test
+    @KnownBug(page = "kafka-used-another-contexts-schema", failsWith = "the edge that was read")
+    void theWrongRegistryGivesNoFalseEdge() throws IOException {
+        add(".", "calls-value", 1, BILL);
+        assertThat(read("caller,callee", framed(1, avro(A, B, SWITCH))))
+                .as("the edge that was read")
+                .doesNotContain(SWITCH.substring(1));
     }
 
     @Test
