@@ -27,7 +27,7 @@ export class Chart {
       cursor: {y: false, drag: {x: false}},
       scales: {y: {range: (plot, least, most) => [0, Math.max(1, most * 1.1)]}},
       axes: [
-        {...AXIS, size: 22, space: 90, values: (plot, stamps) => stamps.map(stamp => time(stamp))},
+        {...AXIS, size: 22, space: 90, values: (plot, stamps) => stamps.map(stamp => time(stamp)).map((text, i, all) => (text === all[i - 1] ? '' : text))},
         {...AXIS, size: 44, space: 22, values: (plot, values) => values.map(brief)},
       ],
       series: [{}, ...lines.map(({colour}) => ({stroke: colour, fill: `${colour}1f`, width: 1.5, points: {show: false}}))],

@@ -1,10 +1,11 @@
 // The main panel of Explore: one ring or one subscriber, with every figure at one T.
 
 import {MAX_LIMIT, ask, askAll} from './api.js';
+import {caseButton, existingCases} from './cases.js';
 import {Chart} from './chart.js';
 import {button, byId, downloadCsv, element, placeholder, toast} from './dom.js';
 import {drawAround} from './drawing.js';
-import {caseButton, nearTable, showGroupByDay} from './group.js';
+import {nearTable, showGroupByDay} from './group.js';
 import {listToggles} from './lists.js';
 import {fact, numberLink} from './parts.js';
 import {byDate, casesOf, curveOf} from './past.js';
@@ -95,6 +96,7 @@ function addTable(panel, title, columns) {
 
 async function fillGroup(panel, members, {searchAtOnce}) {
   panel.actions.append(caseButton(members));
+  panel.snapshot.after(existingCases(members));
   const {watermark, subscribers} = await ask('/v1/subscribers', {numbers: members, at: currentView().at});
   fixWatermark(panel, watermark);
   addTable(panel, 'Members', [

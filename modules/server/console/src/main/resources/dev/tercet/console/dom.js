@@ -42,7 +42,8 @@ export function download(name, type, text) {
   URL.revokeObjectURL(href);
 }
 
-export const downloadCsv = (name, rows) => download(name, 'text/csv', `${d3.csvFormat(rows)}\n`);
+/** Without rows, only `columns` can give the file its header. */
+export const downloadCsv = (name, rows, columns = undefined) => download(name, 'text/csv', `${d3.csvFormat(rows, columns)}\n`);
 
 const TOAST_MS = 6_000;
 const PROBLEM_TOAST_MS = 20_000;

@@ -30,7 +30,13 @@ const MEANINGS = {
   Score: 'How unlikely it is that the links came so close together by chance. Each point makes that ten times less likely, and 3 is the least. It is not the likelihood of fraud.',
 };
 
-const EARLIER = 'long before the ring formed';
+const MEANINGS_IN_CASE = {
+  Link: 'Two numbers that had been in touch at least once, in either direction, when the case was opened. Its time is that of its first call, or of its first record’s arrival if that gave no time. Only its day may be known, and a dashed one has no date.',
+  Triangle: MEANINGS.Triangle,
+  Case: 'Numbers that an analyst has chosen to look at together. No search has picked them out.',
+};
+
+const COLUMNS = ['alert', 'a', 'b', 'first_received', 'state', 'exported_by', 'exported', 'first_call'];
 
 /**
  * One row for each pair. Every row says where it came from, since rows get copied out of files.
@@ -48,19 +54,21 @@ export function savePairs(alert, staleSince) {
     exported: exported.toISOString(),
     first_call: isoDate(firstCall),
     ...(staleSince && {not_refreshed_since: new Date(staleSince).toISOString()}),
-  })));
+  })), [...COLUMNS, ...(staleSince ? ['not_refreshed_since'] : [])]);
 }
 
 /** A page that needs no other file and no script, and prints to PDF. Built from elements, so no note can become markup. */
 export function saveReport(alert, readAt) {
   const formation = new Formation(alert);
+  const isRing = formation.noun === 'ring';
+  const undated = isRing ? 'long before the ring formed' : 'unknown, or over 90 days ago';
   const title = `Alert ${alert.id}: a ${kindOf(alert).toLowerCase()}`;
   const facts = {
     State: STATES[alert.state],
     Owner: alert.owner ?? 'nobody',
-    Found: instant(alert.formed),
-    Score: String(alert.score),
-    'Read from the cluster': instant(readAt),
+    ...(isRing ? {Found: instant(alert.formed), Score: String(alert.score)} : {Opened: instant(alert.formed)}),
+    Links: `Those that were known when it was ${isRing ? 'found, or last grew' : 'opened'}. Later ones are not in it`,
+    'State and notes read from the cluster': instant(readAt),
     Exported: `${instant(now())} by ${me()}`,
     Source: `Alert ${alert.id} in Tercet, which searches the carrier’s call records`,
   };
@@ -74,13 +82,13 @@ export function saveReport(alert, readAt) {
       element('table', {}, ...Object.entries(facts).map(([name, value]) =>
         element('tr', {}, element('th', {}, name), element('td', {}, value)))),
       drawAlert({formation, width: 760, height: 440}).node(),
-      ...section('How to read this', ['Word', 'Meaning'], Object.entries(MEANINGS)),
+      ...section('How to read this', ['Word', 'Meaning'], Object.entries(isRing ? MEANINGS : MEANINGS_IN_CASE)),
       ...section('Notes and history', ['Time', 'By', 'What'], diary(alert).map(({stamp, author, text}) => [instant(stamp), author, text])),
       element('p', {}, 'An alert keeps every note, and its latest changes of state and owner.'),
-      ...section('Members', ['', 'Number', 'Links in the ring', 'First new link'],
+      ...section('Members', ['', 'Number', `Links in the ${formation.noun}`, isRing ? 'First new link' : 'First dated link'],
         formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? longDate(joined) : 'none'])),
       ...section('Links', ['First call', 'Number', 'Number', 'Triangles by then'],
-        formation.edges.map(({a, b, stamp, firstCall, triangles}) => [firstCall || stamp ? longDate(firstCall ?? stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
+        formation.edges.map(({a, b, stamp, firstCall, triangles}) => [firstCall || stamp ? longDate(firstCall ?? stamp) : undated, phone(a), phone(b), whole(triangles)]))));
   download(`alert-${alert.id}.html`, 'text/html', `<!doctype html>\n<meta charset="utf-8">\n${page.outerHTML}\n`);
 }
 

@@ -1,8 +1,10 @@
 // The page for the graph as it is now: totals, rings, surges, and any number.
+/* global d3 */
 
 import {ask} from './api.js';
 import {detailWatermark, showGroup, showNothing, showRing, showSubscriber} from './detail.js';
 import {byId, copyLink, element} from './dom.js';
+import {refuse} from './numbers.js';
 import {poll} from './poll.js';
 import {RANKED, ringTable, showRings, showSurges, surgeTable} from './rankings.js';
 import {countWatermark, showRates, showRatesProblem} from './totals.js';
@@ -15,9 +17,10 @@ const RANKINGS_EVERY_MS = 5_000;
 const DAYS_EVERY_MS = 30_000;
 const HUB_CONTACTS = 1_000;
 
-let stops = [];
-/** The window and watermark that are being polled. */
-let polled = null;
+/** By name, the {question, stop} of what is being polled. */
+const polls = new Map();
+/** The view that was followed last, while this page is open. */
+let followed = null;
 /** While nothing is chosen, the first ring of the table is drawn. */
 let leadingRing = null;
 let drawnRing = null;
@@ -29,7 +32,11 @@ export function follow(view) {
     return;
   }
   showControls(view);
-  if (polled?.at !== view.at || polled.window !== view.window || polled.prefix !== view.prefix) pollAnswers(view);
+  pollAnswers(view);
+  const changed = ['number', 'ring', 'group', 'at', 'window', 'prefix', 'hubs'].filter(name => String(view[name]) !== String(followed?.[name]));
+  followed = view;
+  // The panel does not depend on these, and would lose its day and its view.
+  if (changed.length && changed.every(name => ['window', 'prefix', 'hubs'].includes(name))) return;
   drawnRing = null;
   byId('explore').classList.toggle('chosen', Boolean(view.number || view.ring || view.group));
   byId('explore').scrollTo(0, 0);
@@ -41,29 +48,46 @@ export function follow(view) {
 }
 
 function stop() {
-  stops.forEach(each => each());
-  polled = null;
+  polls.forEach(each => each.stop());
+  polls.clear();
+  followed = null;
   leadingRing = null;
 }
 
-function pollAnswers(view) {
-  const {at} = view;
+function pollAnswers({at, window, prefix, hubs}) {
   const ranking = (path, more) => async () => {
-    const question = {window_s: view.window, at: at ?? await roundWatermark(), ...more};
+    const question = {at: at ?? await roundWatermark(), ...more};
     const askAgain = limit => ask(path, {...question, limit});
     return {...await askAgain(RANKED + 1), askAgain};
   };
-  const surges = ranking('/v1/surges', {max_contacts: byId('hubs').checked ? null : HUB_CONTACTS, prefix: view.prefix});
-  const rings = ranking('/v1/rings', {window_s: Math.min(view.window, LONGEST_SHORT_S)});
-  stop();
-  polled = view;
-  ringTable.loading();
-  surgeTable.loading();
-  stops = [
-    {everyMs: RATES_EVERY_MS, fetch: () => ask('/v1/history', {window_s: 300, points: 61, at}), show: showRates, fail: showRatesProblem},
-    {everyMs: view.window > LONGEST_SHORT_S ? DAYS_EVERY_MS : RANKINGS_EVERY_MS, fetch: surges, show: showSurges, fail: problem => surgeTable.failToRefresh(problem)},
-    {everyMs: RANKINGS_EVERY_MS, fetch: rings, show: showRingsAndLeader, fail: problem => ringTable.failToRefresh(problem)},
-  ].map(question => poll({...question, once: at !== null}));
+  const isByDays = window > LONGEST_SHORT_S;
+  const surges = async () => {
+    const answer = await ranking('/v1/surges', {window_s: window, max_contacts: hubs ? null : HUB_CONTACTS, prefix})();
+    return {...answer, older: isByDays ? await olderOfLeader(answer) : 0};
+  };
+  const ringsWindow = Math.min(window, LONGEST_SHORT_S);
+  const keep = (name, question, start) => {
+    if (polls.get(name)?.question === String(question)) return;
+    polls.get(name)?.stop();
+    polls.set(name, {question: String(question), stop: poll({...start(), once: at !== null})});
+  };
+  keep('rates', [at], () => ({everyMs: RATES_EVERY_MS, fetch: () => ask('/v1/history', {window_s: 300, points: 61, at}), show: showRates, fail: showRatesProblem}));
+  keep('surges', [at, window, prefix, hubs], () => {
+    surgeTable.loading();
+    return {everyMs: isByDays ? DAYS_EVERY_MS : RANKINGS_EVERY_MS, fetch: surges, show: showSurges, fail: problem => surgeTable.failToRefresh(problem)};
+  });
+  keep('rings', [at, ringsWindow], () => {
+    leadingRing = null;
+    ringTable.loading();
+    return {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/rings', {window_s: ringsWindow}), show: showRingsAndLeader, fail: problem => ringTable.failToRefresh(problem)};
+  });
+}
+
+/** How many of the first number's triangles arrived in the window without having begun in it. That shows loaded history. */
+async function olderOfLeader({subscribers: [leader], since, watermark}) {
+  if (!leader) return 0;
+  return ask(`/v1/subscribers/${leader.subscriber}/days`, {days: d3.utcDay.count(since, watermark) + 2, at: watermark})
+    .then(({days}) => Math.max(0, leader.closed - (days.at(-1).triangles - days[0].triangles)), () => 0);
 }
 
 /** Everybody asks for rankings at the same few stamps, so the cluster works each one out once. */
@@ -86,10 +110,18 @@ function drawLeadingRing() {
   }
 }
 
-function showControls({at, prefix, window: chosen}) {
+function showControls({at, prefix, hubs, window: chosen}) {
+  byId('hubs').checked = Boolean(hubs);
+  byId('prefix').setCustomValidity('');
   byId('prefix').value = prefix ? `+${prefix}` : '';
   byId('windows').replaceChildren(...WINDOWS_S.map(seconds =>
-    element('a', {href: linkTo({window: seconds}), ariaCurrent: seconds === chosen}, span(seconds))));
+    element('a', {
+      href: linkTo({window: seconds}),
+      ariaCurrent: seconds === chosen,
+      title: seconds > LONGEST_SHORT_S ? `Since the midnight (UTC) before ${span(seconds)} ago` : '',
+      // The group's slider changes the address unheard.
+      onpointerdown: ({target}) => (target.href = linkTo({window: seconds})),
+    }, span(seconds))));
   byId('pin').textContent = at ? 'Go live' : 'Hold';
   byId('pin').classList.toggle('primary', at !== null);
 }
@@ -102,5 +134,9 @@ function pinnedLink() {
 
 byId('pin').onclick = () => location.assign(currentView().at ? linkTo({at: null}) : pinnedLink());
 byId('share').onclick = () => copyLink(pinnedLink());
-byId('prefix').onchange = () => location.assign(linkTo({prefix: byId('prefix').value.replace(/^00|\D/g, '') || null}));
-byId('hubs').onchange = () => pollAnswers(currentView());
+byId('prefix').onchange = ({target}) => {
+  const digits = target.value.replace(/[\s()-]/g, '').replace(/^(\+|00)(?=.)/, '');
+  if (/^([1-9]\d{0,14})?$/.test(digits)) location.assign(linkTo({prefix: digits || null}));
+  else refuse(target, 'Give the first digits of a number, beginning with its country code, as in +47.');
+};
+byId('hubs').onchange = ({target}) => location.assign(linkTo({hubs: target.checked ? 1 : null}));

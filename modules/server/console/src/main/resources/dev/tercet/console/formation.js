@@ -19,8 +19,11 @@ export class Formation {
   /** The stamps of the first and last new edges. */
   first;
   last;
+  /** What its members are called together: a ring or a case. */
+  noun;
 
   constructor(alert) {
+    this.noun = alert.score ? 'ring' : 'case';
     const contacts = new Map(alert.members.map(number => [number, new Set()]));
     const joined = new Map();
     let triangles = 0;
@@ -37,6 +40,15 @@ export class Formation {
     this.members = d3.sort(alert.members, number => joined.get(number) ?? 0, number => number)
       .map((number, i) => ({number, place: i + 1, joined: joined.get(number) ?? 0, ties: contacts.get(number).size}));
     [this.first = alert.formed, this.last = alert.formed] = d3.extent(this.edges, edge => edge.stamp || undefined);
+  }
+
+  /** A moment as text, with no more detail than the link at it is known by: a day, a minute or a second. */
+  nameOf(moment, {withDate}) {
+    const dated = this.edges.filter(edge => edge.stamp);
+    const {stamp, firstCall} = dated.findLast(edge => edge.stamp <= moment) ?? dated[0] ?? {stamp: moment};
+    if (stamp !== firstCall) return d3.utcFormat(withDate ? '%-d %b, %H:%M:%S' : '%H:%M:%S')(moment);
+    const text = d3.utcFormat(stamp % DAY_MS ? '%-d %b, %H:%M' : '%-d %b')(Math.max(moment, stamp));
+    return moment < stamp ? `before ${text}` : text;
   }
 
   /** The pairs in touch, and the triangles among them, at a stamp. */

@@ -3,10 +3,13 @@
 import {isLocal} from './api.js';
 import {byId} from './dom.js';
 import {currentView} from './view.js';
-import {age, clock, explain} from './words.js';
+import {age, clock, dateTime, explain} from './words.js';
 
 /** The promise is that T is within this of now. Older figures get a warning, even if the node reports that it is fresh. */
 const FRESH_MS = 15_000;
+
+/** The search for rings always trails T a little, and a node learns its progress only now and then. */
+const SEARCH_LATE_MS = 60_000;
 
 let count = null;
 let status = null;
@@ -39,6 +42,12 @@ export function noteNewAlerts(number) {
   show();
 }
 
+/** A {headline, detail} if the inbox lacks the alerts of recent calls. */
+export const lateSearch = ({now: at, watermark, scanned_through: scanned}) => (scanned && watermark - scanned > SEARCH_LATE_MS ? {
+  headline: `The search for rings is ${age(at - scanned)} behind`,
+  detail: `Counts are current, but calls after ${dateTime(scanned)} have raised no alerts yet.`,
+} : null);
+
 function show() {
   const pinned = currentView().at !== null;
   const {state, headline, detail} = judge(pinned);
@@ -70,7 +79,9 @@ function judge(pinned) {
     };
   }
   const behindMs = now() - (pinned || !count ? status.watermark : count.watermark);
-  return status.state === 'lagging' || (behindMs > FRESH_MS && !document.hidden)
-    ? {state: 'lagging', headline: `Counting is ${age(behindMs)} behind`, detail: `Figures are exact, but late.${why}`}
-    : {state: 'live'};
+  const search = lateSearch(status);
+  if (status.state === 'lagging' || (behindMs > FRESH_MS && !document.hidden)) {
+    return {state: 'lagging', headline: `Counting is ${age(behindMs)} behind`, detail: `Figures are exact, but late.${why}${search ? ` ${search.headline}.` : ''}`};
+  }
+  return search ? {state: 'lagging', ...search} : {state: 'live'};
 }

@@ -1,17 +1,16 @@
-// Some numbers together: their links on any day, who is near them, and a case about them.
+// Some numbers together: their links on any day, and who is near them.
 /* global d3 */
 
-import {MAX_LIMIT, ask, send} from './api.js';
-import {agree, button, downloadCsv, element, placeholder, toast} from './dom.js';
+import {MAX_LIMIT, ask} from './api.js';
+import {button, downloadCsv, element, placeholder} from './dom.js';
 import {drawGroup} from './drawing.js';
 import {fact, numberLink} from './parts.js';
 import {Table, readable} from './table.js';
-import {currentView, linkTo, linkToAlert, linkToGroup} from './view.js';
-import {explain, explainChange, percent, plural, whole} from './words.js';
+import {currentView, linkTo, linkToGroup} from './view.js';
+import {explain, percent, whole} from './words.js';
 
 const DAYS_KNOWN = 90;
 const MAX_DRAWN_LINKS = 5_000;
-const MAX_CASE_MEMBERS = 100;
 const NEAR_SHOWN = 50;
 
 const isoDay = d3.utcFormat('%Y-%m-%d');
@@ -31,20 +30,41 @@ export async function showGroupByDay(panel, members) {
   const chosen = () => dayOf(-slider.valueAsNumber);
   const label = element('output', {id: 'day-shown'});
   const save = button('CSV', null, {title: 'These links, and when the first call of each was made'});
-  const name = () => {
-    label.textContent = slider.ariaValueText = slider.valueAsNumber ? `End of ${d3.utcFormat('%a %-d %b')(chosen())}` : 'Today';
+  const ofToday = [...panel.below.children];
+  const ofDay = Object.assign(Table.section('Members on that day'), {id: 'members-then'});
+  const table = new Table(ofDay, [{title: 'Number', cell: row => numberLink(row.subscriber)},
+    {title: 'Links in the group', numeric: true, cell: row => whole(row.links_in_group)}]);
+  panel.below.append(ofDay);
+  // No figure of one day may stand under the name of another.
+  const turn = () => {
+    const isPast = slider.valueAsNumber !== 0;
+    label.textContent = slider.ariaValueText = isPast ? `End of ${d3.utcFormat('%a %-d %b')(chosen())}` : 'Today';
+    ofToday.forEach(section => (section.hidden = isPast));
+    ofDay.hidden = !isPast;
+    table.loading();
+    save.disabled = true;
+    panel.facts.replaceChildren();
+    panel.drawing.replaceChildren(placeholder('loading', 'Loading…'));
   };
   const show = async () => {
     const day = chosen();
-    name();
+    turn();
     const group = await (slider.valueAsNumber ? read(day) : Promise.resolve(present)).catch(problem => ({problem}));
     if (+day !== +chosen()) return;
     draw(panel, members, group);
-    save.disabled = !group.edges?.length;
+    if (group.problem) {
+      table.fail(group.problem);
+      return;
+    }
+    const links = d3.rollup(group.edges.flatMap(edge => edge.members), own => own.length, number => number);
+    table.show({rows: members.map(subscriber => ({subscriber, links_in_group: links.get(subscriber) ?? 0})), name: `members-${isoDay(day)}`, context: {day: isoDay(day), watermark}});
+    save.disabled = !group.edges.length;
     save.onclick = () => downloadCsv(`links-${isoDay(day)}-${watermark}.csv`,
       group.edges.map(({members: [a, b], first_seen}) => readable({a, b, first_seen, watermark})));
   };
-  slider.oninput = name;
+  slider.oninput = turn;
+  // A drag that ends where it began changes nothing.
+  slider.onpointerup = () => setTimeout(() => panel.drawing.querySelector('.loading') && show());
   slider.onchange = () => {
     if (currentView().group || currentView().ring) history.replaceState(null, '', linkTo({on: slider.valueAsNumber ? isoDay(chosen()) : null}));
     show();
@@ -87,17 +107,4 @@ export function nearTable(numbers, watermark, {searchAtOnce}) {
   if (searchAtOnce) search();
   else section.querySelector('.rows').replaceChildren(element('p', {className: 'more'}, button('Find who is near', search, {id: 'find-near'})));
   return section;
-}
-
-/** Pressing it again after a failure sends the same key, so it opens one case at most. */
-export function caseButton(members) {
-  const key = crypto.getRandomValues(new Uint32Array(4)).join('-');
-  const open = async () => {
-    if (!await agree(`Open a case about ${plural(members.length, 'number')}? It will be yours, and your colleagues will see it.`,
-      {yes: 'Open it', no: 'Not now'})) return;
-    await send('POST', '/v1/alerts', {members, edit_id: key})
-      .then(({id}) => location.assign(linkToAlert(id, 'mine')), problem => toast(explainChange(problem), 'problem'));
-  };
-  const isTooLarge = members.length > MAX_CASE_MEMBERS;
-  return button('Open a case', open, {id: 'open-case', disabled: isTooLarge, title: isTooLarge ? `A case has up to ${MAX_CASE_MEMBERS} members` : ''});
 }

@@ -2,12 +2,14 @@
 /* global d3 */
 
 import {byId, element, update} from './dom.js';
+import {lateSearch} from './freshness.js';
 import {age, bytes, percent, plural} from './words.js';
 
 /** With more of its capacity in use, a cluster is slow to catch up after a fault. */
 const HIGH_USE_PERCENT = 50;
 /** New machines take about this long to get. */
 const SOON_S = 14 * 86_400;
+const NAMED_NODES = 3;
 
 const LIMITS = {processors: at => `Processors of ${at}`, counting: at => `Counting on ${at}`, link: at => `The link from ${at}`};
 const roughly = new Intl.NumberFormat('en', {notation: 'compact', maximumSignificantDigits: 2}).format;
@@ -30,8 +32,9 @@ export function showHealth(status) {
   const [health, headline, detail] = judge(status);
   const fullest = d3.max(status.buffers, buffer => buffer.bytes / buffer.limit_bytes) ?? 0;
   const facts = {
-    'Capacity in use': capacity ? `${capacity.used_percent}% of ${capacity.at_least ? 'at least' : 'about'} ${roughly(capacity.records_per_s)}/s` : '–',
-    'Limited by': capacity ? LIMITS[capacity.limited_by](capacity.at) : '–',
+    'Capacity in use': capacity ? `${capacity.used_percent}% of ${capacity.at_least ? 'at least' : 'about'} ${roughly(capacity.records_per_s)}/s`
+      : status.shortages.length ? 'None is left' : 'Not known until more records come',
+    'Limited by': capacity ? LIMITS[capacity.limited_by](capacity.at) : 'Not known',
     'Fullest queue': percent(fullest),
     'Least disk free': bytes(d3.min(status.nodes.filter(node => node.up), node => node.disk_free_bytes) ?? 0),
     'Disk lasts': lasts(disk),
@@ -49,21 +52,28 @@ const lasts = supply => supply ? `${age(1000 * supply.seconds_left)} on ${supply
 export const showUnknownHealth = () => update(findings, [element('p', {className: 'headline dot down'}, 'The cluster’s health is not known')]);
 
 /** The worst that holds, as its colour, a headline and a sentence. */
-function judge({state, now, watermark, shortages, redundant, nodes, sites, links, headroom}) {
+function judge(status) {
+  const {state, now, watermark, shortages, redundant, nodes, sites, links, headroom} = status;
   const retired = sites.filter(site => site.retired).map(site => site.name);
   const isRetired = name => retired.includes(name);
   const down = nodes.filter(node => !node.up && !isRetired(node.site));
   const cut = new Set(links.filter(({up, from, to}) => !up && !isRetired(from) && !isRetired(to)).map(({from, to}) => [from, to].sort().join('–')));
-  if (state === 'frozen') return ['down', 'Counting has stopped', `Answers are exact, but ${age(now - watermark)} old. What it waits for is listed under the map.`];
-  if (shortages.length) return ['down', 'Some records are being refused', 'Their senders must send them again. What is short is listed under the map.'];
-  if (state === 'lagging') return ['degraded', 'Counting is behind', `Answers are exact, but ${age(now - watermark)} old. `
-    + 'Records beyond what the cluster can count are refused, and their senders must send them again. If this lasts, send less or add machines.'];
-  if (down.length) return ['degraded', `Counting goes on without ${plural(down.length, 'node')}`,
-    `Answers are exact and current, but another failure could stop them. Start or replace ${down.map(node => node.name).join(', ')}.`];
+  const names = down.map(node => node.name);
+  // A missing node is the likeliest cause of all the rest, and the first thing to mend.
+  const missing = down.length ? `${down.length > NAMED_NODES ? plural(down.length, 'node') : names.join(', ')} ${down.length > 1 ? 'are' : 'is'} down or out of reach. ` : '';
+  const mend = down.length ? `Start or replace ${names.join(', ')}. ` : '';
+  const search = lateSearch(status);
+  if (state === 'frozen') return ['down', `${missing}Counting has stopped`, `Answers are exact, but ${age(now - watermark)} old. What it waits for is listed under the map.`];
+  if (shortages.length) return ['down', `${missing}Some records are being refused`, `${mend}Their senders must send them again. What is short is listed under the map.`];
+  if (state === 'lagging') return ['degraded', `${missing}Counting is behind`, `${mend}Answers are exact, but ${age(now - watermark)} old. `
+    + `Records beyond what the cluster can count are refused, and their senders must send them again.${mend ? '' : ' If this lasts, send less or add machines.'}`];
+  if (down.length) return ['degraded', `${missing}Counting goes on without ${plural(down.length, 'node')}`,
+    `${mend}Answers are exact and current, but another failure could stop them.`];
   if (cut.size) return ['degraded', `Counting goes on without ${plural(cut.size, 'link')}`,
     `Answers are exact and current, but a site that loses all its links stops them. Have the network checked: ${[...cut].join(', ')}.`];
   if (retired.length) return ['degraded', `Counting goes on without ${plural(retired.length, 'retired site')}`,
     `Answers are exact and current, but no records are taken at ${retired.join(', ')}. Send those to another site.${redundant ? '' : ' Spare copies are still missing.'}`];
+  if (search) return ['degraded', search.headline, search.detail];
   if (!redundant) return ['degraded', 'Spare copies are being made', 'Answers are exact and current. Until the copies are done, a failure could stop them.'];
   const ending = ['disk', 'memory'].find(name => headroom[name] && headroom[name].seconds_left < SOON_S);
   if (ending) return ['degraded', `A node is running out of ${ending}`, `At its recent pace, it lasts ${lasts(headroom[ending])}. Add machines, or keep links for less time.`];

@@ -18,6 +18,7 @@ export class Members {
   #stop = () => {};
   #onChange;
   #members = [];
+  #noun;
   /** Each member's number of contacts now, once it is known. */
   #totals = new Map();
   /** For each expanded member: {contacts, next, watermark, loading, problem}. */
@@ -27,7 +28,8 @@ export class Members {
     this.#onChange = onChange;
   }
 
-  show({members}) {
+  show({members, noun}) {
+    this.#noun = noun;
     this.#members = members;
     this.#changed();
     const numbers = members.slice(0, MAX_COUNTS_ASKED).map(member => member.number);
@@ -103,7 +105,7 @@ export class Members {
     open.append(
       element('i', {}, place),
       element('span', {}, phone(number)),
-      element('small', {}, `${whole(ties)} in the ring${total === undefined ? '' : ` · ${plural(total, 'contact')}`}`));
+      element('small', {}, `${whole(ties)} in the ${this.#noun}${total === undefined ? '' : ` · ${plural(total, 'contact')}`}`));
     return element('li', {},
       element('div', {className: 'line'}, open, ...listToggles(number)),
       outside ? this.#outside(number, outside, sharers) : '');
@@ -118,7 +120,7 @@ export class Members {
     });
     const summary = loading ? 'Loading…'
       : problem ? explain(problem)
-        : `${next ? 'At least ' : ''}${plural(contacts.length, 'contact')} outside the ring at ${clock(watermark)} UTC.`;
+        : `${next ? 'At least ' : ''}${plural(contacts.length, 'contact')} outside the ${this.#noun} at ${clock(watermark)} UTC.`;
     const more = !loading && (next || problem) ? button(problem ? 'Try again' : 'More', () => this.#load(number)) : '';
     return element('div', {className: 'outside'},
       element('p', {className: problem ? 'problem' : 'quiet'}, summary, ' ', Object.assign(numberLink(number), {textContent: 'Look up', className: 'look-up'})),

@@ -7,7 +7,7 @@ const NAMES_IN_FILES = {watermark: 'exact_at', stamp: 'time', first_seen: 'first
 
 export const readable = row => Object.fromEntries(Object.entries(row).map(([name, value]) => [NAMES_IN_FILES[name] ?? name, TIMES[name]?.(value) ?? value]));
 
-/** A titled table that exports itself. A column is {title, cell(row, rows), numeric}. */
+/** A titled table that exports itself. A column is {title or title(), cell(row, rows), numeric}. */
 export class Table {
   #columns;
   #body;
@@ -43,8 +43,8 @@ export class Table {
 
   /** Rows that are showing stay: they are still exact at the T that the note gives. */
   failToRefresh(problem) {
-    const table = this.#body.querySelector('table');
-    if (table) this.#body.replaceChildren(element('p', {className: 'stale problem'}, `Not refreshed: ${problem.message}.`), table);
+    const shown = this.#body.querySelectorAll('.remark, table');
+    if (shown.length) this.#body.replaceChildren(element('p', {className: 'stale problem'}, `Not refreshed: ${problem.message}.`), ...shown);
     else this.fail(problem);
   }
 
@@ -53,11 +53,11 @@ export class Table {
    * has only some of the rows, `all(onPage)` fetches the {rows} of the export, and `onMore` shows further ones. An export
    * that cannot be whole has an `extent`, which goes into its name and each of its rows.
    */
-  show({rows, name, context, note = '', empty, all, onMore}) {
+  show({rows, name, context, note = '', remark = '', empty, all, onMore}) {
     if (rows.length === 0) {
       this.#instead(placeholder('empty', empty));
     } else {
-      update(this.#body, [this.#table(rows), ...(onMore ? [element('p', {className: 'more'}, button('Show more', onMore))] : [])]);
+      update(this.#body, [...(remark ? [element('p', {className: 'remark quiet'}, remark)] : []), this.#table(rows), ...(onMore ? [element('p', {className: 'more'}, button('Show more', onMore))] : [])]);
     }
     this.#export.disabled = rows.length === 0 && !all;
     this.#export.onclick = () => this.#save(name, context, all ?? (() => ({rows})));
@@ -86,7 +86,7 @@ export class Table {
     const line = (tag, content) => element('tr', {},
       ...this.#columns.map(column => element(tag, {className: column.numeric ? 'numeric' : ''}, content(column))));
     return element('table', {},
-      element('thead', {}, line('th', column => column.title)),
+      element('thead', {}, line('th', ({title}) => (typeof title === 'function' ? title() : title))),
       element('tbody', {}, ...rows.map(row => line('td', column => column.cell(row, rows)))));
   }
 

@@ -1,7 +1,7 @@
 // A slider over the time in which a ring formed, above bars that show when its pairs made their first calls.
 
 import {button, element} from './dom.js';
-import {clock, minute, plural} from './words.js';
+import {plural} from './words.js';
 
 const STEPS = 100;
 const BARS = 50;
@@ -18,7 +18,7 @@ export class Timeline {
   #formation;
   #stampAt;
   #timer = null;
-  #play = button('', () => (this.#timer ? this.pause() : this.#start()), {id: 'play', ariaLabel: 'Replay how the ring formed'});
+  #play = button('', () => (this.#timer ? this.pause() : this.#start()), {id: 'play', ariaLabel: 'Replay how the links began'});
   #bars = element('div', {className: 'bars'});
   #slider = element('input', {id: 'moment', type: 'range', min: 0, max: STEPS, value: STEPS, ariaLabel: 'Moment'});
   #readout = element('output', {id: 'readout'});
@@ -45,8 +45,8 @@ export class Timeline {
     const tallest = d3.max(heights.values());
     this.#bars.replaceChildren(...d3.range(BARS).map(bar =>
       element('i', {style: `--share: ${(heights.get(bar) ?? 0) / tallest || 0}`})));
-    const time = d3.utcDay.count(first, last) ? minute : clock;
-    this.#ends.replaceChildren(element('span', {}, time(start)), element('span', {}, 'new links'), element('span', {}, time(last)));
+    const end = (stamp, withDate) => element('span', {}, formation.nameOf(stamp, {withDate}));
+    this.#ends.replaceChildren(end(start, true), element('span', {}, 'new links'), end(last, d3.utcDay.count(start, last) > 0));
     this.#move();
   }
 
@@ -69,12 +69,13 @@ export class Timeline {
   #move() {
     const step = this.#slider.valueAsNumber;
     const stamp = this.#stampAt(step);
+    const time = this.#formation.nameOf(stamp, {withDate: d3.utcDay.count(this.#formation.first, this.#formation.last) > 0});
     const {pairs, triangles} = this.#formation.at(stamp);
     [...this.#bars.children].forEach((bar, i) => bar.classList.toggle('later', i >= (step * BARS) / STEPS));
     this.#readout.replaceChildren(
-      element('strong', {}, `${(d3.utcDay.count(this.#formation.first, this.#formation.last) > 2 ? d3.utcFormat('%-d %b') : clock)(stamp)} UTC`),
+      element('strong', {}, `${time} UTC`),
       element('span', {}, `${plural(pairs, 'link')} · ${plural(triangles, 'triangle')}`));
-    this.#slider.ariaValueText = clock(stamp);
+    this.#slider.ariaValueText = time;
     this.#onMove({stamp, litSince: step === STEPS ? stamp : this.#stampAt(step - LIT_STEPS)});
   }
 }

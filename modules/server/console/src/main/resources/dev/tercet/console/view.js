@@ -31,6 +31,7 @@ export function currentView() {
     group: members('group'),
     on: given.get('on')?.match(/^\d{4}-\d\d-\d\d$/)?.[0] ?? null,
     prefix: number('prefix'),
+    hubs: number('hubs') && 1,
     window: number('window') ?? DEFAULTS.window,
     at: number('at'),
   };
@@ -45,8 +46,8 @@ function link(view) {
 export const linkTo = changes => link({...currentView(), ...changes});
 
 export function linkToNumber(number) {
-  const {window, prefix, at} = currentView();
-  return link({page: 'explore', number, window, prefix, at});
+  const {window, prefix, hubs, at} = currentView();
+  return link({page: 'explore', number, window, prefix, hubs, at});
 }
 
 export const linkToGroup = group => link({page: 'explore', group, at: currentView().at});

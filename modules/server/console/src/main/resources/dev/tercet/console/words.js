@@ -25,7 +25,7 @@ export function age(millis) {
 
 export const STATES = {new: 'New', open: 'In progress', fraud: 'Fraud', benign: 'Benign'};
 
-/** A case that an analyst has opened has no score, until a scan finds a ring in it. */
+/** A case that an analyst has opened has no score. */
 export const kindOf = ({members, score}) => `${score ? 'Ring' : 'Case'} of ${members.length}`;
 
 export const cause = ({kind, name, detail}) => `${kind} ${name}: ${detail}`;
@@ -45,7 +45,8 @@ export function explain(problem) {
 export const notRefreshed = (readAt, problem) => `${readAt ? `Not refreshed since ${dateTime(readAt)}. ` : ''}${explain(problem)}`;
 
 /** An alert's reason is written once, and its members go on calling. */
-export const datedReason = ({reason, formed, edges}) => {
+export const datedReason = ({reason, formed, edges, score}) => {
+  if (!score) return `As opened on ${dateTime(formed)}: ${reason}`;
   const [from, to] = [formed, edges.reduce((latest, edge) => Math.max(latest, edge.stamp), formed)].map(dateTime);
   return `As found ${from === to ? `on ${from}` : `between ${from} and ${to}`}: ${reason}`;
 };

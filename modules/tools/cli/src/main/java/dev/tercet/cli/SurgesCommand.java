@@ -30,10 +30,14 @@ final class SurgesCommand extends Question<Answers.Surges> {
 
     @Override
     String describe(Answers.Surges answer) {
-        Table table = new Table("SUBSCRIBER", ">CLOSED");
+        boolean isByDays = window.seconds > Answers.MAX_WINDOW_S;
+        Table table = new Table("SUBSCRIBER", isByDays ? ">RECEIVED" : ">CLOSED");
         answer.subscribers().forEach(surge -> table.row(surge.subscriber(), Words.number(surge.closed())));
         return (answer.subscribers().isEmpty() ? "No triangle closed " : table.toString())
                 + Window.describe(answer.since(), answer.watermark())
+                + (isByDays
+                        ? "\nTriangles go by when their records arrived, so history that was loaded then counts."
+                        : "")
                 + (answer.cutShort() ? "\nSo many hubs lead the ranking that the list ends early." : "");
     }
 }

@@ -100,6 +100,12 @@ final class Browser implements AutoCloseable {
         return driver.executeScript(script, arguments);
     }
 
+    /** Runs the statement before each of the page's requests. It has {@code url}, {@code request} and the {@code real} fetch. */
+    void intercept(String statement) {
+        run("const real = fetch; window.fetch = async (url, request) => {" + statement
+                + "; return real(url, request)}");
+    }
+
     void openTab(String url) {
         driver.switchTo().newWindow(WindowType.TAB).get(url);
     }

@@ -83,7 +83,8 @@ class ConsoleEditsTest {
 
     private void whatIsTypedWhileANoteIsSavingGoesIntoItsBox() {
         String id = openUnused();
-        intercept("if (request.method === 'PATCH') await (window.held ??= new Promise(go => window.release = go))");
+        browser.intercept(
+                "if (request.method === 'PATCH') await (window.held ??= new Promise(go => window.release = go))");
         browser.type("#note", "First" + Keys.chord(Keys.CONTROL, Keys.ENTER));
         browser.press("known number, benign");
         browser.run("window.release()");
@@ -147,7 +148,7 @@ class ConsoleEditsTest {
 
     private void aBulkChangeWithoutAReplyIsCalledUncertain() {
         String id = openUnused();
-        intercept("if (request.method === 'PATCH') throw await real(url, request)");
+        browser.intercept("if (request.method === 'PATCH') throw await real(url, request)");
         browser.press("xb");
         browser.click("dialog .yes");
         browser.awaitText("#toast", "1 alert may or may not have changed");
@@ -370,7 +371,7 @@ class ConsoleEditsTest {
     /** The page is given a changed status, since a cut or a load would take long. */
     private void whatCannotBeReadIsNotCalledEmptyOrWell() {
         browser.open(node + "/#page=operations");
-        intercept("""
+        browser.intercept("""
                 if (url.startsWith('/v1/status')) {
                   const status = {...await (await real(url, request)).json(), state: 'fresh', redundant: true};
                   status.headroom = {capacity: {records_per_s: 400, used_percent: 75, limited_by: 'counting', at: 'a'}};
@@ -383,7 +384,7 @@ class ConsoleEditsTest {
         browser.awaitText("#health .headline", "without 1 link");
 
         browser.open(node + "/#page=watch");
-        intercept("throw new Error()");
+        browser.intercept("throw new Error()");
         browser.awaitText("#watched", "The watch-list cannot be read");
         browser.click("#pages [data-page=operations]");
         browser.awaitText("#health .headline", "not known");
@@ -421,18 +422,13 @@ class ConsoleEditsTest {
     }
 
     private void stopRefreshing(String id) {
-        intercept("if (url === '/v1/alerts/" + id + "?') throw new Error()");
+        browser.intercept("if (url === '/v1/alerts/" + id + "?') throw new Error()");
         browser.awaitText("#alert", "Not refreshed");
     }
 
     private void loseTheNextReply(String id) {
         stopRefreshing(id);
-        intercept("if (request.method === 'PATCH' && !window.lost) throw window.lost = await real(url, request)");
-    }
-
-    /** Runs the statement before each of the page's requests. */
-    private void intercept(String statement) {
-        browser.run("const real = fetch; window.fetch = async (url, request) => {" + statement
-                + "; return real(url, request)}");
+        browser.intercept(
+                "if (request.method === 'PATCH' && !window.lost) throw window.lost = await real(url, request)");
     }
 }

@@ -304,9 +304,9 @@ class ConsoleTest {
         browser.awaitCount("#surges tbody tr", RING.size() + 1);
         browser.click("#surges button");
         String moments = "," + IN_FILES.format(Instant.ofEpochMilli(Long.parseLong(at) - 600_000)) + ","
-                + IN_FILES.format(Instant.ofEpochMilli(Long.parseLong(at)));
+                + IN_FILES.format(Instant.ofEpochMilli(Long.parseLong(at))) + ",,left out";
         List<String> csv = browser.awaitDownload("surges-" + at + ".csv");
-        assertThat(csv.getFirst()).isEqualTo("subscriber,closed,since,exact_at");
+        assertThat(csv.getFirst()).isEqualTo("subscriber,closed,since,exact_at,prefix,hubs");
         List<String> rows = new ArrayList<>(List.of(OUTSIDER + ",1" + moments));
         for (int i = 0; i < RING.size(); i++) {
             rows.add(RING.member(i) + "," + (RING.trianglesOfMember() + (i < 7 ? 0 : 1)) + moments);
