@@ -40,6 +40,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [stragglers](stragglers.md): a yardstick for slow machines, and how rented ones really stall.
 - [cost-yardstick](cost-yardstick.md): what a record costs by stage and by kind of traffic, and the baselines of `3cb1708c`.
 - [token-issues](token-issues.md): telling older tokens from newer ones without a clock.
+- [one-spelling](one-spelling.md): what a request means by digits that files save in another spelling.
 - [plain-files](plain-files.md): reading what is plain, and refusing the rest.
 
 ## Eight pages to read first

@@ -66,7 +66,7 @@ A list that counts from 0 and is in no order has the same bytes with the header 
 
 **Files as people save them.** Six samples were written again in 263 ways, with other encodings, delimiters, titles, dates and stray cells. Four samples were counted, and two ingested into one cluster, which ended with just the 33 true edges. One silent fault showed: a NUL or a terminal's colour code made a second vertex of a name. That is now a bad line. Names that differ in case, by a full stop, in width or by markup are still different vertices.
 Files made by hand showed two more, each of which added an edge: a header that came again in another case, and a line of sizes with the edges first. A no-break space or a mark of direction beside a name made a second vertex too, and is now dropped.
-Among names, a later header with other words, such as `source,target` below `from,to`, is still read as an edge.
+Among names, a later header with other words, such as `source,target` below `from,to`, was still read as an edge, until [a rule for usual words](bugs/count-trusted-names-and-ignored-comments.md).
 
 ## Quotes and folders
 

@@ -377,6 +377,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A backfill raised an alert for a watched number](backfill-raised-an-alert.md)
 - [A watched number with 2,000 contacts passed its threshold unseen](busy-watched-number-raised-nothing.md)
 - [The console showed what was not so](console-showed-what-was-not-so.md)
+- [The console opened a case twice](console-opened-a-case-twice.md)
+- [The console's words did not fit its figures](console-said-false-things.md)
 - [A site whose links flapped gave no local answers](flapping-links-end-local-answers.md)
 - [A key closed an alert that the filter had taken out of the list](key-closed-a-filtered-out-alert.md)
 - [A later page ignored `min_watermark` and `at`](later-page-ignored-its-moment.md)
@@ -452,8 +454,16 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Digits were taken for another time than they meant](digits-taken-for-another-time.md)
 - [The clients left things unsaid](clients-left-things-unsaid.md)
 - [The clients called a lost batch saved, and a saved one lost](clients-misstated-a-batch.md)
-- [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md)
-- [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md)
+- [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md) (**open**)
+- [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md) (**open**)
+- [A question, a list or an erasure missed a number that was saved in another spelling](another-spelling-was-missed.md)
+- [A list's file lost rows or listed wrong numbers, and reported success](list-file-lost-rows.md)
+- [A table's deleted rows and a half-copied file were saved](unsettled-files-were-saved.md)
+- [A placeholder behind a country's code became a subscriber](placeholder-after-a-code.md)
+- [Rounded numbers were saved as other people, and a frame was dropped](rounded-numbers-were-saved.md)
+- [`16:05 CET` in July was read an hour late](zone-name-out-of-season.md)
+- [pandas with fastparquet misread a Parquet export](fastparquet-misread-exports.md)
+- [`count` trusted a header's names, and ignored what a file said of itself](count-trusted-names-and-ignored-comments.md)
 - [Parquet from fastparquet was refused](fastparquet-was-refused.md)
 - [Unsigned ids in Parquet were read as negative numbers](unsigned-parquet-ids-were-negative.md)
 - [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)

@@ -8,7 +8,7 @@ It printed a wrong count for a Matrix Market file that was cut off, names with s
 
 **Fix.** Each of those files is refused, with its cause. `--any-id` turns the rule about sums off.
 
-**What cannot be mended.** A two-mode graph whose columns are both numbered from 1 is, byte for byte, also an ordinary edge list. Its test demanded that `1 2`, `1 3`, `2 3` have no triangle, and was deleted.
+**What cannot be mended.** A two-mode graph whose columns are both numbered from 1 is, byte for byte, also an ordinary edge list. Its test demanded that `1 2`, `1 3`, `2 3` have no triangle. It was deleted for a time, and is a `@KnownBug` test in `CountFormatsTest` again, beside those of `0,1` within an unsorted list and of a later header of unknown words.
 
 **Test.** `SavedFilesTest`.
 
