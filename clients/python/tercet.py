@@ -164,7 +164,7 @@ _RANGES = [row.split("=") for row in "".join(_RANGE_TABLE.split()).split(";")]
 _MADE_UP = re.compile(r"(47|65)[01][0-9]{8}")
 # Mexico has dropped a 1 from its mobile numbers, and Brazil has added a 9.
 _OLD_MOBILES = {
-    "52": (re.compile(r"^1([0-9]{10})$"), r"\1"),
+    "52": (re.compile(r"^1([1-9][0-9]{9})$"), r"\1"),
     "55": (re.compile(r"^([14689][1-9]|2[12478]|3[1-578]|5[13-5]|7[13-579])([689][0-9]{7})$"), r"\g<1>9\2"),
 }
 # Words on a keypad, such as ANONYMOUS; counting along the keys; one digit repeated; and what has overflowed 32 bits.

@@ -66,7 +66,7 @@ public record NumberingPlan(String code, String trunk, BitSet lengths, Pattern r
         try {
             return plan.subscriber(number, digits);
         } catch (Rejected e) {
-            return number;
+            return plan.byLength(digits).orElse(number);
         }
     }
 
@@ -137,6 +137,18 @@ public record NumberingPlan(String code, String trunk, BitSet lengths, Pattern r
                             : "the number has too few digits for its country, so it may be cut off or lack its country code");
         }
         return number;
+    }
+
+    /** Python knows lengths but not ranges, so it also respells numbers that the library takes for invalid. */
+    private Optional<Long> byLength(String digits) {
+        String prefix = code.equals(Integer.toString(PhoneNumbers.MEXICO)) ? "1" : trunk;
+        String rest = digits.substring(Math.min(digits.length(), code.length() + prefix.length()));
+        return !prefix.isEmpty()
+                        && digits.startsWith(code + prefix)
+                        && lengths.get(rest.length())
+                        && !rest.startsWith("0")
+                ? Optional.of(Long.parseLong(code + rest))
+                : Optional.empty();
     }
 
     /**

@@ -34,6 +34,12 @@ class SpellingsTest {
         assertThat(respelt).isGreaterThan(500);
     }
 
+    @Test
+    void soAreThoseOfUnknownRangesThatOnlyPythonTakes() {
+        assertThat(NumberingPlan.saved(5_215_432_475_495L)).isEqualTo(525_432_475_495L);
+        assertThat(NumberingPlan.saved(440_284_840_099L)).isEqualTo(44_284_840_099L);
+    }
+
     private static String read(String written) {
         try {
             return Long.toString(
