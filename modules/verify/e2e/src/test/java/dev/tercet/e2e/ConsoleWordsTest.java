@@ -119,7 +119,7 @@ class ConsoleWordsTest {
 
     private void surgesOverDaysSayThatTheyGoByArrival() throws IOException {
         browser.open(node + "/#page=explore&window=86400");
-        browser.awaitText("#surges", "RECEIVED", "55 of them are such history");
+        browser.awaitText("#surges", "Triangles received", "55 of them are such history");
         assertThat(browser.text("#surges").toLowerCase(Locale.ROOT)).doesNotContain("closed");
         browser.enter("#prefix", "047");
         browser.awaitRefusal("#prefix", "country code");
