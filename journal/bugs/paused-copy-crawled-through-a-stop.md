@@ -1,6 +1,6 @@
 # After a stop during a change of plan, T crawled
 
-**Found by** a tester, on real processes. Triples were being moved, the sites were shut down a few seconds apart, and all were started a day later. T gained a minute or two each second: after 67 s it was still 22.7 hours old, on an idle cluster of 600,000 edges. Without the change of plan it was fresh after 18 s.
+**Found by** a tester, on real processes. Triples were being moved, the sites were shut down a few seconds apart, and all were started a day later. T gained a minute or two each second: after 306 s it was still 13.5 hours old, on an idle cluster of 600,000 edges. Without the change of plan it was fresh after 18 s.
 
 **Cause.** The first site's stop made T late, so the copy paused. A paused copy [still takes an empty step every half second](../bounded-heap.md#a-hub-that-is-copied), to catch rows that have just become hubs. After the start the horizon leapt to the present under those rules, which settled 172,800 steps for the day, each with its rounds and a wait for another site. A copy that had not paused would have put the whole rest of its sweep into the gap, at no pace.
 
