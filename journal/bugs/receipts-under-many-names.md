@@ -9,7 +9,9 @@ Only the receipts of the last two seconds before a failover are counted for nobo
 
 **Test.** `ReceiptsTest.aTokenLeavesRoomForOtherTokensWhateverNamesItUses`, `aProducerLeavesRoomForTheOthersOnItsToken` and `theNextLeaderKnowsWhoseTheReceiptsAre`.
 
-**Still open.** A client that keeps changing its name blocks the others on its own token, if it sends 270 batches a second to a lane for two hours. No batch is lost, since the refusal is explicit. That has no cure within one token, since a lane cannot tell a new name from a new producer.
+**Producers that are at work.** A client that kept changing its name still blocked all others on its own token, if it sent 270 batches a second to a lane for two hours. We had thought that this had no cure, but a reviewer saw that only *new* names look like the flood's. The last 2% of the table are now kept for names with over twice the receipts of an average slot, which is about 55 when it is full. `ReceiptsTest.aProducerThatKeepsChangingItsNameLeavesRoomForThoseThatAreAtWork` shows that.
+
+**Still open.** A producer that starts on that token during such a flood is refused, since a lane cannot tell a new name from a new producer. No batch is lost, since the refusal is explicit.
 
 **Another token's names.** Any ingest token could also use up another producer's sequences. Our clients' default names are random, so no other token knows them. For chosen names we first designed three cures, and built none:
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A producer may hold at most eight times the room that is still free, as a port may in a switch's shared buffer.
  * So one alone can fill eight ninths of the table, and those that hold less than it does always find room. Since
  * the sender chooses a producer's name, its token has such a share too. That is twice as large, so that a producer that
- * runs wild leaves room for the others on its token.
+ * runs wild leaves room for the others on its token. The last part of it is only for names that are in regular use, so a
+ * client that takes a new name for each batch leaves room for those.
  */
 final class ReceiptTable {
     /** @param sender see {@link BatchId#senderOf} */
@@ -30,6 +31,7 @@ final class ReceiptTable {
 
     private static final int SHARE_OF_FREE_ROOM = 8;
     private static final int SENDERS_SHARE_OF_FREE_ROOM = 2 * SHARE_OF_FREE_ROOM;
+    private static final int NEW_NAMES_SHARE_OF_FREE_ROOM = 3 * SHARE_OF_FREE_ROOM / 2;
 
     /** Producers are counted by 16 bits of their hash, so that a new name for each batch costs no memory. */
     private final int[] sizeByProducer = new int[1 << Character.SIZE];
@@ -53,8 +55,12 @@ final class ReceiptTable {
     /** Whether the batch's producer may add a receipt. */
     boolean hasRoomFor(BatchId id, char sender) {
         int free = capacity - size();
-        return sizeOfProducer(id, sender) < SHARE_OF_FREE_ROOM * free
-                && sizeOfSender(sender) < SENDERS_SHARE_OF_FREE_ROOM * free;
+        int own = sizeOfProducer(id, sender);
+        // Names that are used only once fill all slots evenly.
+        boolean isRegular = own > 2 * size() / sizeByProducer.length;
+        return own < SHARE_OF_FREE_ROOM * free
+                && sizeOfSender(sender)
+                        < (isRegular ? SENDERS_SHARE_OF_FREE_ROOM : NEW_NAMES_SHARE_OF_FREE_ROOM) * free;
     }
 
     int sizeOfProducer(BatchId id, char sender) {

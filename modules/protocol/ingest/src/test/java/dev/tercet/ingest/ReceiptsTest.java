@@ -62,6 +62,19 @@ class ReceiptsTest {
     }
 
     @Test
+    void aProducerThatKeepsChangingItsNameLeavesRoomForThoseThatAreAtWork() {
+        ReceiptTable table = new ReceiptTable(CAPACITY, 1);
+        char shared = BatchId.senderOf("shared");
+        LongStream.range(0, 60)
+                .forEach(sequence ->
+                        table.add(new ReceiptTable.Receipt(BatchId.of("modest", sequence), 0, 1, shared, sequence)));
+        fill(table, "shared", sequence -> BatchId.of("p" + sequence, 0), 1);
+        assertThat(fill(table, "shared", sequence -> BatchId.of("modest", 60 + sequence), 1))
+                .as("a batch a second for two hours")
+                .isGreaterThan(7_200);
+    }
+
+    @Test
     @KnownBug(page = "receipts-under-many-names", failsWith = "room for the other producer")
     void aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken() {
         ReceiptTable table = new ReceiptTable(CAPACITY / 10, 1);
