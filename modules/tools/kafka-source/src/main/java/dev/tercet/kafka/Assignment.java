@@ -230,6 +230,9 @@ final class Assignment {
                 log,
                 () -> commits.requireNothingDropped(name, log.start()),
                 openings.lastOfAMirror(topicId, name.topic()));
+        if (start.place().next() > log.end() && start.place().trail().epoch().isEmpty()) {
+            throw GroupOffsets.lost(name + " ends at " + log.end() + ", before the group's offset", Set.of(name));
+        }
         long now = nanos.getAsLong();
         Partition partition = new Partition(
                 name,

@@ -143,6 +143,7 @@ final class Delivery {
             Place place = cut.from();
             steps.add(new Step(cut.partition(), place, place, null, 0, 0));
             for (Message message : cut.messages()) {
+                place = place.meeting(message);
                 if (message instanceof Message.Bad(var original, var problem) && original.offset() >= place.read()) {
                     sent.add(letters.send(original, problem.getMessage()));
                     reasons.merge(problem.reason(), 1L, Long::sum);

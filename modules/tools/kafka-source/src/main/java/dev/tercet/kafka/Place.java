@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * text    = next : epoch : taken : read : repeats before : first partitions
- *           : version : repeats since : lost before : lost epoch : last witness : anchor
+ *           : version : repeats since : lost before : lost epoch : last witness : anchor : read epoch
  * witness = its distance from next : its hash
  * </pre>
  *
@@ -26,13 +26,16 @@ import org.jspecify.annotations.Nullable;
  * @param taken how many records of the next message are saved, if it goes in pieces. It is then the trail's last
  * @param read the messages from {@code next} to here are dead letters, or hold no call. They may be the first of a new
  *     format, so each start tries them again, until a good one has followed
+ * @param readEpoch the latest among those messages, or {@link #NO_EPOCH}. One with a later epoch has taken a lost one's offset
  * @param firstPartitions how many partitions the topic had when the cluster got its first offset in it
  */
-record Place(long next, int taken, long read, Repeats repeats, int firstPartitions, Trail trail, Lost lost) {
+record Place(
+        long next, int taken, long read, int readEpoch, Repeats repeats, int firstPartitions, Trail trail, Lost lost) {
     private static final Pattern TEXT = Pattern.compile("\\d{1,18}:\\d{0,9}:\\d{1,9}:\\d{1,18}:\\d{1,18}:\\d{1,9}"
-            + "((:[0-9a-z]{1,12}){4}(::|:[0-9a-z]{1,12}:[0-9a-z]{1,5}){2})?");
+            + "((:[0-9a-z]{1,12}){4}(::|:[0-9a-z]{1,12}:[0-9a-z]{1,5}){2}:[0-9a-z]{0,6})?");
     private static final int DECIMAL_FIELDS = 6;
-    private static final int FIELDS = 14;
+    private static final int FIELDS = 15;
+    private static final int NO_EPOCH = -1;
     private static final int RADIX = 36;
     private static final int VERSIONS = 1_000_000;
 
@@ -45,13 +48,15 @@ record Place(long next, int taken, long read, Repeats repeats, int firstPartitio
     }
 
     Place {
+        readEpoch = read > next ? readEpoch : NO_EPOCH;
         repeats = repeats.from(read);
         lost = lost.before > read ? lost : Lost.NONE;
     }
 
     static Place at(OffsetAndMetadata offset, int firstPartitions) {
         long next = offset.offset();
-        return new Place(next, 0, next, Repeats.NONE, firstPartitions, Trail.of(offset.leaderEpoch()), Lost.NONE);
+        return new Place(
+                next, 0, next, NO_EPOCH, Repeats.NONE, firstPartitions, Trail.of(offset.leaderEpoch()), Lost.NONE);
     }
 
     /** Nothing if no source has written it. */
@@ -61,6 +66,7 @@ record Place(long next, int taken, long read, Repeats repeats, int firstPartitio
                         at[0],
                         (int) at[2],
                         at[3],
+                        (int) at[14],
                         new Repeats(at[4], Math.max(at[7], 0)),
                         (int) at[5],
                         new Trail(
@@ -94,7 +100,8 @@ record Place(long next, int taken, long read, Repeats repeats, int firstPartitio
                 + textOf(version, repeats.since(), lost.before, lost.epoch)
                 + Stream.of(trail.last(), trail.anchor())
                         .map(witness -> witness == null ? "::" : textOf(next - witness.offset(), witness.hash()))
-                        .collect(Collectors.joining());
+                        .collect(Collectors.joining())
+                + (readEpoch == NO_EPOCH ? ":" : textOf(readEpoch));
     }
 
     private static String textOf(long... fields) {
@@ -104,7 +111,7 @@ record Place(long next, int taken, long read, Repeats repeats, int firstPartitio
     }
 
     Place repeating(Repeats more) {
-        return new Place(next, taken, read, repeats.and(more.from(read)), firstPartitions, trail, lost);
+        return new Place(next, taken, read, readEpoch, repeats.and(more.from(read)), firstPartitions, trail, lost);
     }
 
     /** The offset after the last message of which this group may have saved anything. */
@@ -138,14 +145,29 @@ record Place(long next, int taken, long read, Repeats repeats, int firstPartitio
                 trail.to(good.original().leaderEpoch(), good.witness()));
     }
 
+    /** The place from which the message is judged. The brokers may have lost the dead letters at its offset. */
+    Place meeting(Message message) {
+        ConsumerRecord<?, ?> found = switch (message) {
+            case Message.Good good -> good.original();
+            case Message.Bad bad -> bad.original();
+            case Message.Skip _, Message.Rewind _ -> null;
+        };
+        boolean isNew =
+                found != null && readEpoch != NO_EPOCH && found.leaderEpoch().orElse(NO_EPOCH) > readEpoch;
+        return found != null && isNew && found.offset() < read
+                ? new Place(next, taken, found.offset(), readEpoch, repeats, firstPartitions, trail, lost)
+                : this;
+    }
+
     Place after(Message message) {
         return switch (message) {
             case Message.Good good -> within(good, good.records().size());
-            case Message.Bad bad -> readTo(bad.original().offset() + 1);
+            case Message.Bad bad ->
+                readTo(bad.original().offset() + 1, bad.original().leaderEpoch());
             case Message.Skip(var to, int _, Witness last) ->
                 next == read && to.offset() >= (taken > 0 ? next + 1 : next)
                         ? movedTo(to.offset(), 0, trail.to(to.leaderEpoch(), last))
-                        : readTo(to.offset());
+                        : readTo(to.offset(), to.leaderEpoch());
             case Message.Rewind(long to) -> cutAt(to);
         };
     }
@@ -154,15 +176,17 @@ record Place(long next, int taken, long read, Repeats repeats, int firstPartitio
         Lost more = new Lost(reached(), Math.max(lost.epoch, trail.epoch().orElse(0)));
         Repeats left = new Repeats(Math.min(repeats.before(), to), repeats.since());
         return next < to
-                ? new Place(next, taken, Math.min(read, to), left, firstPartitions, trail, more)
-                : new Place(to, 0, to, Repeats.NONE, firstPartitions, trail.cutAt(to), more);
+                ? new Place(next, taken, Math.min(read, to), readEpoch, left, firstPartitions, trail, more)
+                : new Place(to, 0, to, NO_EPOCH, Repeats.NONE, firstPartitions, trail.cutAt(to), more);
     }
 
     private Place movedTo(long offset, int itsTaken, Trail itsTrail) {
-        return new Place(offset, itsTaken, Math.max(read, offset), repeats, firstPartitions, itsTrail, lost);
+        return new Place(offset, itsTaken, Math.max(read, offset), readEpoch, repeats, firstPartitions, itsTrail, lost);
     }
 
-    private Place readTo(long offset) {
-        return new Place(next, taken, Math.max(read, offset), repeats, firstPartitions, trail, lost);
+    private Place readTo(long offset, Optional<Integer> epoch) {
+        return offset > read
+                ? new Place(next, taken, offset, epoch.orElse(NO_EPOCH), repeats, firstPartitions, trail, lost)
+                : this;
     }
 }

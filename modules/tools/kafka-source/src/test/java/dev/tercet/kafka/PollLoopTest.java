@@ -395,6 +395,25 @@ class PollLoopTest extends Rig {
         assertThat(cluster.saved).endsWith("5,6");
     }
 
+    @Test
+    void messagesThatTakeTheOffsetsOfLostDeadLettersAreNew() {
+        readGoodMessagesAndThenBadOnes(3);
+        cluster.erase(7);
+        brokers.loseFrom(1_001);
+        publish("new", "7,8", "5,6");
+        startAndRunTo(1_004);
+        assertThat(letters).containsExactly("3;4", "3;4", "3;4", "new");
+        assertThat(cluster.saved).endsWith("7,8", "5,6");
+    }
+
+    @Test
+    void anOffsetThatIsSetPastTheEndEndsTheSource() {
+        publish("1,2");
+        setCommit(new OffsetAndMetadata(3));
+        start();
+        assertEndsWith(ErrorCode.HISTORY_GONE, "before the group's offset");
+    }
+
     private void readGoodMessagesAndThenBadOnes(int bad) {
         publish(copies(1_000, "1,2"));
         publish(copies(bad, "3;4"));
