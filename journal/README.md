@@ -35,6 +35,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [lowered-dates](lowered-dates.md): first calls that come last raise their alerts, and open alerts follow them.
 - [rings-amid-growth](rings-amid-growth.md): fast growth excuses only the kinds of group that it brings in numbers.
 - [kafka-offsets](kafka-offsets.md): the cluster keeps each partition's offset with its batches.
+- [kafka-replays](kafka-replays.md): whose an offset is, which messages may be repeats, and whether a log is still the same.
 - [voter-detours](voter-detours.md): voters reach each other through other voters.
 - [sudden-load](sudden-load.md): a sudden load gets its first second on trust.
 - [stragglers](stragglers.md): a yardstick for slow machines, and how rented ones really stall.

@@ -52,6 +52,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A look-up cannot always tell that a batch is unsaved](unsaved-batch-gets-410.md)
 - [Acknowledged edges vanished while status said fresh and redundant](vanished-ledger.md)
 - [A slow node replied to a large batch after 5.8 s](weighing-had-no-deadline.md)
+- [A batch with offsets was checked less than a producer's](batches-with-offsets-were-checked-less.md)
+- [One producer's offsets could hold T back, or fill the disks](offsets-could-stop-t-or-fill-disks.md)
 - [A dated Kafka source sent more batches than a site keeps receipts for](dated-source-used-up-the-receipts.md)
 - [A returning site read its receipts one ledger at a time](receipts-read-one-ledger-at-a-time.md)
 - [Two nodes that swapped addresses got each other's copies](swapped-addresses.md)
@@ -428,6 +430,15 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One Avro schema stopped the Kafka source for good](kafka-stopped-at-a-schema.md)
 - [The Kafka source stopped when its group had dropped it](kafka-stopped-outside-its-group.md)
 - [National numbers were misread again once their site's region had moved](moved-region-let-national-numbers-in.md)
+- [A replay from Kafka was reported as saved, and never sent](kafka-replay-was-never-sent.md)
+- [A plain record passed for one of Debezium's deletes](plain-record-passed-for-a-delete.md)
+- [The Kafka source passed over messages when a log went back unannounced](kafka-log-went-back-unnoticed.md)
+- [A deleted topic's commit passed for a mirror's](stale-commit-passed-for-a-mirrors.md)
+- [Any producer could move or spoil the Kafka source's offsets](offsets-had-no-owner.md)
+- [Five more kinds of replay undid an erasure](more-replays-undid-erasures.md)
+- [A replay crawled once many numbers were erased, and needed an operator](replay-crawled-past-the-erasures.md)
+- [A topic that was 95% good stopped the Kafka source at every start](keyed-topic-stopped-the-source.md)
+- [The feed of changes never recovered if its topic took long to read](feed-never-recovered-on-a-large-topic.md)
 - [Narrow links stopped the Kafka source](narrow-links-stopped-the-kafka-source.md)
 - [The Python client took national numbers in an array](national-number-in-an-array.md)
 - [A national number was saved as somebody else's](national-number-saved-as-another.md)

@@ -72,7 +72,7 @@ final class TokenCommand {
         private @Nullable Long recordsPerDay;
 
         // The list's hashes reveal who was erased, so a producer reads it only if it is given this right
-        // (journal/kafka-replays.md). Give it to a Kafka source that replays a topic, or begins on a backlog.
+        // (journal/bugs/replay-crawled-past-the-erasures.md). Give it to a Kafka source that reads a backlog.
         @Option(
                 names = "--checks-erasures",
                 description = "Let a Kafka source learn who was erased, so that its replays leave those numbers out.")
