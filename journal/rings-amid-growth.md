@@ -100,6 +100,6 @@ All the rings gained are of twelve among newcomers: 5 of 8 are found, where 1 wa
 
 - A ring that is no tighter than the growth's own groups. With 60,000 people that was every ring of 8, and rings of 10 and 12 whose members had circles too.
 - A ring whose members close too few triangles to be among the top 10,000. When the whole boom came as one file, that also hid the fresh rings of 10.
-- A ring that takes over 20 minutes gets no help. Nor do 1,000 numbers in rings at once, since they are each other's look-alikes.
+- A ring that takes over 20 minutes gets no help. Nor do 1,000 numbers in rings at once, since they are each other's look-alikes. They now count as up to twice the growth that they are, so by arithmetic 500 rings of 8 in one minute are missed once they make over a quarter of the network, where that was a half.
 
 **Test.** `DetectorTest.aNetworkThatQuadruplesInTwoMinutesHidesNoRingOfFreshNumbers`, `norARingOfTwelveAmongItsNewcomers` and `growthThatBringsWholeCirclesByTheThousandRaisesFewOfThem`. The first of those misses is [a known bug](bugs/small-rings-amid-growth.md).
