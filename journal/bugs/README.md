@@ -203,6 +203,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A paused node's old erasure took later records](abandoned-erasure-took-later-records.md)
 - [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md)
 - [Encoding the largest batches ran a node out of a small heap](encoding-filled-the-heap.md)
+- [A lane's new leader could fill its share of an epoch again](new-leader-filled-an-epoch-again.md)
 - [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
 - [After a restart, expiry made T stale](expiry-after-a-restart.md)
 - [After a restore or an upgrade, expiry can make T stale](expiry-after-a-restore.md) (**open**)

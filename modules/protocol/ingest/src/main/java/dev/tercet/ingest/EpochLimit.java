@@ -17,11 +17,15 @@ final class EpochLimit {
     /** How many records an epoch may have, and how many lanes share them. */
     record Budget(long records, int lanes) {}
 
+    /** A new leader fills one part in this many of the epoch that it has inherited, so ordinary batches need not wait. */
+    private static final int INHERITED_ONE_IN = 16;
+
     private final long mostRecords;
     private final int lane;
     private final Supplier<Budget> budget;
     private long epoch;
     private long taken;
+    private long inherited = -1;
 
     /** @param lane its place among all of the cluster's lanes */
     EpochLimit(AdmissionTuning tuning, int parts, int lane, Supplier<Budget> budget) {
@@ -54,8 +58,14 @@ final class EpochLimit {
                 : (all.records - onRota * Ingest.MAX_RECORDS) / (all.lanes - onRota);
     }
 
+    /** The lane's last leader has left this epoch open, and may have used all of its share. */
+    void inherit(long open) {
+        inherited = open;
+    }
+
     boolean hasRoom(long in, int records) {
-        return records == 0 || (in == epoch ? taken : 0) + records <= records(in);
+        long share = in == inherited ? records(in) / INHERITED_ONE_IN : records(in);
+        return records == 0 || (in == epoch ? taken : 0) + records <= share;
     }
 
     void add(long into, int records) {

@@ -116,6 +116,7 @@ final class Lane {
                 settings.parts(),
                 LaneId.all(record).indexOf(id),
                 health::epochBudget);
+        epochLimit.inherit(log.mark() + 1);
         gate = new LaneGate(platform, health, id, configuredPerS, settings, stamper, laggards, epochLimit);
         secondSite = health.secondSitePace(id);
         uplink = new Uplink(platform, network, log::partner);

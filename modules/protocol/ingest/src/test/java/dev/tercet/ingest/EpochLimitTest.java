@@ -6,6 +6,8 @@ import dev.tercet.api.Ingest;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.AdmissionTuning;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
@@ -37,6 +39,24 @@ class EpochLimitTest {
                                     receipt -> cluster.world.await(receipt).stamp(), Collectors.counting()))
                             .values())
                     .containsExactly(2L, 2L, 2L);
+        }
+    }
+
+    /** An epoch of this cluster is long enough for a takeover. */
+    @Test
+    void aNewLeaderDoesNotFillItsLanesShareOfAnEpochAgain() {
+        try (Cluster cluster = withManyThreads(Topologies.of(3, 2, new Settings(2_000, 1, null, null, null)))) {
+            cluster.world.runFor(12_000);
+            cluster.world.cutSite(2);
+            cluster.world.runFor(8_000);
+            String leader = cluster.leaderOf(0, "p");
+            String other = leader.equals("a-1") ? "a-2" : "a-1";
+            cluster.world.runFor(2_050 - cluster.world.nowMillis() % 2_000);
+
+            long first = cluster.save(other, batch(1, 600_000));
+            cluster.world.machine(leader).kill();
+
+            assertThat(cluster.save(other, batch(2, 600_000))).isGreaterThan(first);
         }
     }
 
@@ -92,7 +112,11 @@ class EpochLimitTest {
 
     /** Such nodes are trusted most as an outage begins, so that only the epochs hold their batches back. */
     private static Cluster withManyThreads() {
-        Cluster cluster = new Cluster(1, Topologies.of(3, 2));
+        return withManyThreads(Topologies.of(3, 2));
+    }
+
+    private static Cluster withManyThreads(Topology topology) {
+        Cluster cluster = new Cluster(1, topology);
         cluster.world.machines().forEach(Machine::kill);
         cluster.world.machines().forEach(machine -> machine.setThreads(16));
         cluster.world.machines().forEach(cluster::boot);
