@@ -8,6 +8,8 @@ Four bodies for `POST /v1/lists/watch` ended a node with a heap of 512 MB. Each 
 
 **Fix.** [Every route has a quota and a bound on its parsed body](../who-reserves.md#routes). The brackets, names and values are counted before a tree is built, and the heap for them is reserved.
 
-**Tests.** `RouteLimitsTest` and `LeastHeapTest`.
+**The same mistake came back within the hour.** A new route read a list's file under that reservation, which knew only JSON. A tester ended a node with one line of 500,000 fields, and kept four cores busy with a line of digits that a pattern took quadratic time over. A row of such a file now has at most about 20,000 characters, the pattern is linear, and a file reserves room for its entries in place of tokens. So a reservation is only as good as the bound on the parser behind it.
+
+**Tests.** `NumberFileTest.aRowOfAnyLengthIsRefusedWithItsLine`, `RouteLimitsTest` and `LeastHeapTest`.
 
 **Cost.** A body of JSON is scanned twice. On the least heap, a token sends one list of 3 MB at a time, and gets `429 buffers_full` for a second.

@@ -26,13 +26,18 @@ public final class Lines {
     private boolean isUnfinished;
 
     public Lines(Input file, InputStream in) throws IOException {
+        this(file, in, MAX_ROW_CHARS, "a million");
+    }
+
+    /** @param inWords the same limit, for the message. What is read ahead makes it vary by a few thousand */
+    Lines(Input file, InputStream in, int maxRowChars, String inWords) throws IOException {
         text = new BufferedReader(new ProxyReader(decode(in)) {
             @Override
             protected void afterRead(int chars) {
                 hasEnded |= chars < 0;
                 rowChars += chars;
-                if (rowChars > MAX_ROW_CHARS) {
-                    throw file.badLine(rowLine, "the row does not end within a million characters");
+                if (rowChars > maxRowChars) {
+                    throw file.badLine(rowLine, "the row does not end within " + inWords + " characters");
                 }
             }
         });

@@ -24,6 +24,9 @@ public final class NumberFile {
     private static final Pattern THRESHOLDS = Pattern.compile("(?i)thresholds?");
     private static final Pattern EMPTY = Pattern.compile("[\\s\\p{Zs},;|\"]*|\\s*#( [^,;|\t]*)?|\"?sep=.\"?");
 
+    /** A node reads such files too, and a row of short fields takes fifty times its length while it is split. */
+    private static final int MAX_ROW_CHARS = 32 << 10;
+
     /** The places of the notes and the thresholds are -1 if there are none. */
     private record Header(char delimiter, List<String> names, int numbers, int notes, int thresholds) {}
 
@@ -44,7 +47,7 @@ public final class NumberFile {
         this.column = column;
         this.wanted = column == null ? NUMBERS : Pattern.compile("(?iu)" + Pattern.quote(column));
         this.reader = reader;
-        this.lines = new Lines(file, in);
+        this.lines = new Lines(file, in, MAX_ROW_CHARS, "20,000");
     }
 
     /** @param column null for one of the usual names */
@@ -205,7 +208,7 @@ public final class NumberFile {
         String line = lines.continueRow();
         List<String> fields = line == null ? List.of() : Fields.splitPlainly(line.replace("\"", ""), header.delimiter);
         if (line == null
-                || cell(fields, header.numbers).matches("[^\\p{L}]*\\d[^\\p{L}]*")
+                || cell(fields, header.numbers).matches("[^\\p{L}\\d]*+\\d\\P{L}*+")
                 || isSubscriber(cell(fields, header.numbers))) {
             throw file.badLine(lines.rowLine(), "a quote is not closed before the next row");
         }

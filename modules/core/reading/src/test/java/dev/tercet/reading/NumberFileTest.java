@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Alerts.Addition;
+import dev.tercet.model.TercetException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -64,6 +65,17 @@ class NumberFileTest {
             })
     void aLineThatIsNotUnderstoodRefusesTheWholeFile(String lines, String where, String why) {
         assertThatThrownBy(() -> read(lines.replace('/', '\n'), null)).hasMessageContainingAll(where, why);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"A,", "1", "\"\"", "\"1\",", "<", " ", "+1.", "\\\"", "#"})
+    void aRowOfAnyLengthIsRefusedWithItsLine(String piece) {
+        for (String before : List.of("", "number,note\n", "number,note\n@A,\"x\n")) {
+            assertThatThrownBy(() -> read(before + piece.repeat(20_000 / piece.length()) + "a\n", null))
+                    .isInstanceOf(TercetException.class);
+            assertThatThrownBy(() -> read(before + piece.repeat(50_000) + "a\n", null))
+                    .hasMessageContaining("does not end within 20,000 characters");
+        }
     }
 
     private static List<Addition> read(String text, @Nullable String column) throws IOException {

@@ -125,7 +125,13 @@ final class Exchange implements AutoCloseable {
     /** The whole body, with room to parse it until the request ends. Fails with TOO_LARGE or BUFFERS_FULL. */
     byte[] json() throws IOException {
         parsedBody = heap.bodies.take(holder(), 0);
-        return JsonBody.read(body, parsedBody::take);
+        return WholeBody.readJson(body, parsedBody::take);
+    }
+
+    /** The same for the file of a list. */
+    byte[] file() throws IOException {
+        parsedBody = heap.bodies.take(holder(), 0);
+        return WholeBody.readFile(body, parsedBody::take);
     }
 
     /** Callers without a token count as one. */

@@ -62,7 +62,7 @@ record WrittenNumber(
     }
 
     private static void readFile(Exchange exchange, RecentStatus recent) throws IOException {
-        InputStream file = new ByteArrayInputStream(exchange.json());
+        InputStream file = new ByteArrayInputStream(exchange.file());
         Status status = recent.get()
                 .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "this node does not know its site yet"));
         SiteCountries countries =

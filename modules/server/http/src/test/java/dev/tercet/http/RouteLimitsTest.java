@@ -41,9 +41,9 @@ class RouteLimitsTest extends Served {
 
             String nest = "[".repeat(50) + "]".repeat(50);
             String nests = "{\"numbers\":[" + String.join(",", Collections.nCopies(most / 102 - 1, nest)) + "]}";
-            assertThat(send(line, nests).verdict())
-                    .as(line)
-                    .isEqualTo(most > JsonBody.MAX_TOKENS ? "413 too_large" : "400 bad_request");
+            String refusal = most > WholeBody.MAX_TOKENS ? "413 too_large" : "400 bad_request";
+            boolean isFile = route.template().equals("/v1/written-numbers");
+            assertThat(send(line, nests).verdict()).as(line).isEqualTo(isFile ? "400 bad_record" : refusal);
         }
         awaitQuota("bodies", 0, 0);
     }
@@ -67,6 +67,17 @@ class RouteLimitsTest extends Served {
         }
         assertThat(cluster.alerts.added).hasSize(Alerts.MAX_LISTED);
         awaitQuota("bodies", 0, 0);
+    }
+
+    @Test
+    void aListsFileIsNotHeldToTheLimitOnTheTokensOfJson() throws IOException {
+        String file = "\"number\"" + "\t\"other\"".repeat(11) + "\n"
+                + LongStream.range(0, Alerts.MAX_LISTED)
+                        .mapToObj(i -> (4_791_230_000L + i) + "\t1".repeat(11) + "\n")
+                        .collect(Collectors.joining());
+
+        assertThat(send("POST /v1/written-numbers", file).json().path("numbers"))
+                .hasSize(Alerts.MAX_LISTED);
     }
 
     @Test

@@ -227,6 +227,9 @@ class LeastHeapTest {
             String nests = String.join(",", Collections.nCopies(bytes / 102, "[".repeat(50) + "]".repeat(50)));
             bodies.add(("{\"numbers\":[" + nests + "]}").getBytes(StandardCharsets.UTF_8));
         }
+        // As a table, these have the most fields for their length.
+        bodies.add("A,".repeat(500_000).getBytes(StandardCharsets.UTF_8));
+        bodies.add(("A,".repeat(10_000) + "\n").repeat(50).getBytes(StandardCharsets.UTF_8));
         if (template.matches("/v1/lists/\\w+")) {
             bodies.add(list(0));
         }

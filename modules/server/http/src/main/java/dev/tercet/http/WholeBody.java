@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * Reads a body that will be parsed whole, and reserves the heap for that. A tree of JSON can take fifty times as much as
  * its text, so the tokens are counted before any tree is built.
  */
-final class JsonBody {
+final class WholeBody {
     /** Brackets, names and values. The longest list of numbers has 80,005, with a note and a threshold for each. */
     static final int MAX_TOKENS = 100_000;
 
@@ -34,15 +34,23 @@ final class JsonBody {
     private final LongConsumer reserve;
     private long spareBytes = UNRESERVED_BYTES;
 
-    private JsonBody(LongConsumer reserve) {
+    private WholeBody(LongConsumer reserve) {
         this.reserve = reserve;
     }
 
     /** Fails with TOO_LARGE, or with what the stream or the reservation throws. The text may still be malformed. */
-    static byte[] read(InputStream body, LongConsumer reserve) throws IOException {
-        JsonBody reading = new JsonBody(reserve);
+    static byte[] readJson(InputStream body, LongConsumer reserve) throws IOException {
+        WholeBody reading = new WholeBody(reserve);
         byte[] text = reading.text(body);
         reading.need((long) HEAP_PER_TOKEN * tokensIn(text));
+        return text;
+    }
+
+    /** The same for a list's file, whose reader holds one bounded row and the entries, but builds no tree. */
+    static byte[] readFile(InputStream body, LongConsumer reserve) throws IOException {
+        WholeBody reading = new WholeBody(reserve);
+        byte[] text = reading.text(body);
+        reading.need((long) HEAP_PER_TOKEN * Math.min(text.length, MAX_TOKENS / 2));
         return text;
     }
 
