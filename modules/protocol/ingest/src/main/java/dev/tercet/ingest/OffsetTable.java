@@ -26,7 +26,7 @@ final class OffsetTable {
 
     record Key(String topic, String group, int partition) {}
 
-    /** @param content the hash of the records with which it was moved. Null in format 11, like the owner */
+    /** @param content the hash of the records with which it was moved, or null once that is forgotten */
     record Kept(
             Key key,
             String offset,
@@ -157,6 +157,15 @@ final class OffsetTable {
             }
         }
         return lists;
+    }
+
+    /** The hash of a small batch could confirm a guess at its numbers, so it is kept no longer than a receipt. */
+    void forgetContentsBelow(long epoch) {
+        for (Share share : byOwner.values()) {
+            share.kept.replaceAll((key, one) -> one.content == null || one.epoch >= epoch
+                    ? one
+                    : new Kept(key, one.offset, one.epoch, one.owner, null));
+        }
     }
 
     /** A list for each owner. */

@@ -295,6 +295,7 @@ final class Receipts {
                 return;
             }
             appendAll(List.of(forgotten.inexact.encode(), forgotten.encode()));
+            offsets.forgetContentsBelow(mark);
             offsets.all().forEach(this::save);
         }
         trimmedBelow = mark;

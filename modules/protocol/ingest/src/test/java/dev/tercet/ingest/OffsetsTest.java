@@ -176,6 +176,17 @@ class OffsetsTest {
     }
 
     @Test
+    void anOldOffsetKeepsNoHashOfItsRecords() {
+        OffsetTable table = new OffsetTable(2, 6);
+        table.confirmed(advance(OWNER, new Offsets.Move(0, null, "1")), 77, 1);
+        table.confirmed(advance(OWNER, new Offsets.Move(1, null, "1")), 88, 5);
+        table.forgetContentsBelow(5);
+        assertThat(table.in(TOPIC)).extracting(OffsetTable.Kept::content).containsExactly(null, 88L);
+        assertThat(table.check(advance(OWNER, new Offsets.Move(0, null, "1")), 77))
+                .hasValue(1);
+    }
+
+    @Test
     void greedyNamesLeaveRoomForOthers() {
         OffsetTable table = new OffsetTable(100, 300);
         for (String name : List.of("a", "b", "c", "d")) {

@@ -7,6 +7,8 @@ import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -96,6 +98,24 @@ class IngestQuotaTest extends Served {
         cluster.quorum = false;
         assertThat(send(feed, 2, 900).status()).isEqualTo(200);
         assertThat(send(feed, 3, 1).verdict()).isEqualTo("503 no_quorum refused");
+    }
+
+    @Test
+    void aSavedBatchWithOffsetsGetsItsStampWithoutQuota() throws IOException {
+        String feed = issuer.issue("feed", Role.INGEST, null, 2L).token();
+        List<Integer> statuses = new ArrayList<>();
+        for (String offset : List.of("a", "a", "b")) {
+            try (Wiretap wire = connect()) {
+                byte[] body =
+                        "{'advance': {'topic': 't', 'group': 'g', 'moves': [{'partition': 0, 'to': '%s'}]}}\n1,2\n3,4\n"
+                                .formatted(offset)
+                                .replace('\'', '"')
+                                .getBytes(StandardCharsets.UTF_8);
+                statuses.add(wire.post("/v1/edges?offsets=true", feed, "text/csv", body)
+                        .status());
+            }
+        }
+        assertThat(statuses).containsExactly(200, 200, 429);
     }
 
     @Test
