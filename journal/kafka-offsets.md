@@ -30,6 +30,8 @@ The last needs no names, receipts or held batches. If two sources race in a reba
 
 The wrong guess was that a partition without any offset has never been read. [It may have been](bugs/offsets-that-went-back-undid-an-erasure.md#the-cluster-keeps-the-offsets).
 
+[A later page](kafka-replays.md) gives the offsets owners, and changes what counts as a replay.
+
 ## Measured
 
 The source's own classes went from 2,874 lines to 2,100, and the nodes and the client gained about 600.

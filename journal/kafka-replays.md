@@ -50,7 +50,7 @@ The lease is 5 to 7 s, since a lane may take 5 s to let a batch in. Erasures out
 
 An earlier page refused a checksum, because it would keep a trace of an erased number's call. Twenty bits cannot tell one pair of numbers among 10^20, and still miss only one change in a million.
 
-One wrong guess was that a cut which Kafka does report can be trusted. A unit test with a returning replica showed that the cut may be the end of an *earlier* epoch, and then lies after the point where the logs part.
+One wrong guess was that a cut which Kafka does report can be trusted. A unit test with a returning replica showed that the cut may be the end of an *earlier* epoch, and then lies after the point where the logs part. Another showed the same for a restored broker that has restarted since.
 
 ## What it cost
 

@@ -491,7 +491,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A batch that was retried for hours undid an erasure](long-retry-undid-an-erasure.md)
 - [Following the alerts ignored their filters](following-ignored-its-filters.md)
 - [A tool that kept ending raised no alarm](restarting-tool-raised-no-alarm.md)
-- [Kafka offsets that went back undid an erasure](offsets-that-went-back-undid-an-erasure.md) (**open**)
+- [Kafka offsets that went back undid an erasure](offsets-that-went-back-undid-an-erasure.md)
 - [Our clients could not read a restored cluster's feed while T was frozen](frozen-feed-refused-our-clients.md)
 - [Ordinary times were refused, and a date passed for a number](ordinary-times-were-refused.md)
 

@@ -12,10 +12,8 @@ The source showed a lag of 0, and messages that were in the topic never reached 
 
 **Cause.** The source knew a log only by offsets and epochs, and left the comparison to the consumer.
 
-**Fix.** A place has a `Trail`: 20 bits of a hash of its last message, and the same for the last message of the epoch before. `Fetcher` reads the last one again at each start, at each new epoch and after 3 s of silence. If it differs, the source goes back to the earlier one, and stops if that differs too. A place without a trail takes one from the messages before it. The place also remembers which messages were lost, and the epoch of its dead letters. [The design](../kafka-replays.md#is-it-the-same-log) has the options.
+**Fix.** A place has a `Trail`: 20 bits of a hash of its last message, and the same for the first of that epoch and for the last of the epoch before. `Fetcher` reads the last one again at each start, at each new epoch and after 3 s of silence. If it differs, the source goes back to the epoch before, and stops if that differs too. A cut that the brokers report is trusted only if the epoch's first message is the same, since a restored broker that restarts again reports one in the epoch that it gave out twice. A place without a trail takes one from the messages before it. The place also remembers which messages were lost, and the epoch of its dead letters. [The design](../kafka-replays.md#is-it-the-same-log) has the options.
 
-**Tests.** In `ReplayTest`, `brokersThatArePutBackFromACopyStopTheSourceUntilItIsReset` and the five after it, and `PollLoopTest.messagesThatTakeTheOffsetsOfLostDeadLettersAreNew`.
+**Tests.** In `ReplayTest`, `brokersThatArePutBackFromACopyStopTheSourceUntilItIsReset` and the six after it, and `PollLoopTest.messagesThatTakeTheOffsetsOfLostDeadLettersAreNew`.
 
 **Cost.** A quiet partition's next message waits for one more fetch, which is half a second with Kafka's defaults.
-
-**Not covered.** A broker that is put back, takes fewer messages than it lost under the epoch that it gives out again, and is then restarted, reports an ordinary cut at the end of those messages. The source passes over them if it was away all that time. This was only reasoned, and not run.

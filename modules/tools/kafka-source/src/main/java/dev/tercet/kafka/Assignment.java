@@ -272,7 +272,7 @@ final class Assignment {
             if (partition == null) {
                 consumer.seek(name, log.start());
             } else if (cut != null) {
-                partition.fetcher.goBackTo(cut, log.start());
+                partition.fetcher.goBackTo(cut.offset(), log.start());
             } else if (position >= log.start()
                     || !partition.fetcher.passDropped(
                             log.start(), partition.place().read())) {

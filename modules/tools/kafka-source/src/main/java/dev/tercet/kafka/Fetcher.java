@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>LAST at the start, after a silence, and when the leader's epoch changes;
- *   <li>ANCHOR if the last message is another. It reads on from there, or fails if that is another too;
+ *   <li>FIRST if the log seems to be cut within the last epoch. It goes back to the cut if that message is the same;
+ *   <li>ANCHOR if either is another. It reads on from there, or fails if that is another too;
  *   <li>ANY message before its place if it has no trail, as after a reset or a cut;
  *   <li>NOTHING once it has found what it awaited.
  * </ul>
@@ -37,6 +38,7 @@ final class Fetcher {
 
     private enum Awaited {
         LAST,
+        FIRST,
         ANCHOR,
         ANY,
         NOTHING
@@ -57,6 +59,7 @@ final class Fetcher {
 
     private Trail trail;
     private Awaited awaited = Awaited.NOTHING;
+    private long reportedCut;
     private int leaderEpoch;
     private long heardNanos;
 
@@ -113,6 +116,7 @@ final class Fetcher {
         }
         int old = switch (awaited) {
             case LAST -> compareLast(Objects.requireNonNull(trail.last()), polled, epoch);
+            case FIRST -> compareFirst(Objects.requireNonNull(trail.first()), polled);
             case ANCHOR -> compareAnchor(Objects.requireNonNull(trail.anchor()), polled);
             case ANY -> adopt(polled, next);
             case NOTHING -> 0;
@@ -123,6 +127,7 @@ final class Fetcher {
         awaited = Awaited.NOTHING;
         List<ConsumerRecord<byte[], byte[]>> fresh = polled.subList(old, polled.size());
         if (!fresh.isEmpty() && fresh.getFirst().offset() < end) {
+            // Only the markers after the last message were lost.
             rewind(fresh.getFirst().offset());
         }
         if (next.offset() <= end) {
@@ -130,7 +135,10 @@ final class Fetcher {
         }
         for (int i = 0; i < fresh.size(); i++) {
             Optional<Integer> itsEpoch = fresh.get(i).leaderEpoch();
-            if (i + 1 == fresh.size() || !itsEpoch.equals(fresh.get(i + 1).leaderEpoch())) {
+            if (i == 0
+                    || i + 1 == fresh.size()
+                    || !itsEpoch.equals(trail.epoch())
+                    || !itsEpoch.equals(fresh.get(i + 1).leaderEpoch())) {
                 trail = trail.to(itsEpoch, Witness.of(fresh.get(i)));
             }
         }
@@ -140,24 +148,34 @@ final class Fetcher {
         return Optional.of(fresh);
     }
 
-    /** Like the next two, it returns how many of the messages are old, or -1 if it awaits another poll. */
+    /** Like the next three, it returns how many of the messages are old, or -1 if it awaits another poll. */
     private int compareLast(Witness last, List<ConsumerRecord<byte[], byte[]>> polled, int epoch) {
         if (beginsWith(polled, last)) {
             return last.offset() < end ? 1 : 0;
         }
         boolean isReplaced = !polled.isEmpty() && polled.getFirst().offset() == last.offset();
         if (epoch > trail.epoch().orElse(Integer.MAX_VALUE)) {
-            // The brokers have vouched for the log up to here, so any cut was just at this message.
-            end = isReplaced ? last.offset() + 1 : end;
-            return 0;
+            // The brokers have reported no cut before this message.
+            if (!isReplaced && (polled.isEmpty() || polled.getFirst().offset() >= end)) {
+                return 0;
+            }
+            goBackTo(last.offset(), 0);
+            return -1;
         } else if (!isReplaced && epoch == trail.epoch().orElse(0) && logs.mayCompact(name.topic())) {
             return 0;
         }
-        Witness anchor = trail.anchor();
-        if (anchor == null) {
-            throw differs();
+        seekAnchor();
+        return -1;
+    }
+
+    private int compareFirst(Witness first, List<ConsumerRecord<byte[], byte[]>> polled) {
+        boolean isMissing = polled.isEmpty() || polled.getFirst().offset() != first.offset();
+        if (beginsWith(polled, first) || (isMissing && logs.mayCompact(name.topic()))) {
+            rewind(reportedCut);
+            seek(first.offset());
+        } else {
+            seekAnchor();
         }
-        seekAnchor(anchor);
         return -1;
     }
 
@@ -190,15 +208,15 @@ final class Fetcher {
         return !polled.isEmpty() && Witness.of(polled.getFirst()).equals(witness);
     }
 
-    /** The brokers' log ends its epoch there. If that is an earlier one than was read there, the logs part sooner. */
-    void goBackTo(OffsetAndMetadata cut, long logStart) {
-        Witness anchor = trail.anchor();
-        boolean isEarlier =
-                cut.leaderEpoch().orElse(Integer.MAX_VALUE) < trail.epoch().orElse(0);
-        if (isEarlier && anchor != null && anchor.offset() + 1 < cut.offset() && anchor.offset() >= logStart) {
-            seekAnchor(anchor);
+    /** The brokers' log differs from this offset on at the latest. */
+    void goBackTo(long cut, long logStart) {
+        Witness first = trail.first();
+        if (first != null && first.offset() < cut && first.offset() >= logStart) {
+            reportedCut = cut;
+            awaited = Awaited.FIRST;
+            consumer.seek(name, first.offset());
         } else {
-            rewind(cut.offset());
+            rewind(cut);
             seek(logStart);
         }
     }
@@ -207,7 +225,10 @@ final class Fetcher {
     boolean passDropped(long logStart, long doneBefore) {
         if (awaited == Awaited.ANCHOR) {
             throw differs();
-        } else if (logStart > Math.max(end, doneBefore)) {
+        } else if (awaited == Awaited.FIRST) {
+            rewind(reportedCut);
+        }
+        if (logStart > Math.max(end, awaited == Awaited.FIRST ? 0 : doneBefore)) {
             return false;
         }
         end = Math.max(end, logStart);
@@ -237,7 +258,11 @@ final class Fetcher {
         }
     }
 
-    private void seekAnchor(Witness anchor) {
+    private void seekAnchor() {
+        Witness anchor = trail.anchor();
+        if (anchor == null) {
+            throw differs();
+        }
         awaited = Awaited.ANCHOR;
         consumer.seek(name, anchor.offset());
     }

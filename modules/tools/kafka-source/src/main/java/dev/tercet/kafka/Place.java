@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * text    = next : epoch : taken : read : repeats before : first partitions
- *           : version : repeats since : lost before : lost epoch : last witness : anchor : read epoch
+ *           : version : repeats since : lost before : lost epoch : read epoch : the trail's three witnesses
  * witness = its distance from next : its hash
  * </pre>
  *
@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 record Place(
         long next, int taken, long read, int readEpoch, Repeats repeats, int firstPartitions, Trail trail, Lost lost) {
     private static final Pattern TEXT = Pattern.compile("\\d{1,18}:\\d{0,9}:\\d{1,9}:\\d{1,18}:\\d{1,18}:\\d{1,9}"
-            + "((:[0-9a-z]{1,12}){4}(::|:[0-9a-z]{1,12}:[0-9a-z]{1,5}){2}:[0-9a-z]{0,6})?");
+            + "((:[0-9a-z]{1,12}){4}:[0-9a-z]{0,6}(::|:[0-9a-z]{1,12}:[0-9a-z]{1,5}){3})?");
     private static final int DECIMAL_FIELDS = 6;
-    private static final int FIELDS = 15;
+    private static final int FIELDS = 17;
     private static final int NO_EPOCH = -1;
     private static final int RADIX = 36;
     private static final int VERSIONS = 1_000_000;
@@ -66,14 +66,19 @@ record Place(
                         at[0],
                         (int) at[2],
                         at[3],
-                        (int) at[14],
+                        (int) at[10],
                         new Repeats(at[4], Math.max(at[7], 0)),
                         (int) at[5],
                         new Trail(
                                 at[1] < 0 ? Optional.empty() : Optional.of((int) at[1]),
-                                at[10] < 0 ? null : new Witness(at[0] - at[10], (int) at[11]),
-                                at[12] < 0 ? null : new Witness(at[0] - at[12], (int) at[13])),
+                                witnessOf(at, 11),
+                                witnessOf(at, 13),
+                                witnessOf(at, 15)),
                         new Lost(at[8], (int) at[9])));
+    }
+
+    private static @Nullable Witness witnessOf(long[] fields, int at) {
+        return fields[at] < 0 ? null : new Witness(fields[0] - fields[at], (int) fields[at + 1]);
     }
 
     /** Those that are absent are -1. */
@@ -98,10 +103,10 @@ record Place(
         return next + ":" + trail.epoch().map(String::valueOf).orElse("") + ":" + taken + ":" + read + ":"
                 + repeats.before() + ":" + firstPartitions
                 + textOf(version, repeats.since(), lost.before, lost.epoch)
-                + Stream.of(trail.last(), trail.anchor())
+                + (readEpoch == NO_EPOCH ? ":" : textOf(readEpoch))
+                + Stream.of(trail.last(), trail.first(), trail.anchor())
                         .map(witness -> witness == null ? "::" : textOf(next - witness.offset(), witness.hash()))
-                        .collect(Collectors.joining())
-                + (readEpoch == NO_EPOCH ? ":" : textOf(readEpoch));
+                        .collect(Collectors.joining());
     }
 
     private static String textOf(long... fields) {

@@ -471,6 +471,21 @@ class ReplayTest extends Rig {
         assertThat(cluster.saved).endsWith("5,7", "8,10", "8,11", "8,12");
     }
 
+    /** The brokers then report a cut, but only at the end of what they took under the epoch that they gave out again. */
+    @Test
+    void alsoIfTheyHaveHadAnotherLeaderSince() {
+        runTo(4);
+        brokers.electLeader();
+        publish("5,6", "5,7", "5,8");
+        runTo(7);
+        brokers.putBack(4, 2);
+        publish("8,10", "8,11");
+        brokers.electLeader();
+        publish("8,12", "8,13");
+        startAndRunTo(8);
+        assertThat(cluster.saved).endsWith("5,8", "8,10", "8,11", "8,12", "8,13");
+    }
+
     /** The first replica has two calls that the second lacks, and a number in them is erased. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3})
