@@ -20,9 +20,11 @@ A batch over HTTP is saved as it stands, and ids need not be telephone numbers. 
 | A parameter that says "exactly these digits" | Older nodes refuse unknown parameters, and naming both spellings does the same job |
 | **The node refuses when the request would miss** | One check serves every interface, and all stored ids stay in reach |
 
-A question fails only on evidence: the digits have no contacts, and the other spelling has. Lists and cases are about future calls too, so they fail unless the digits themselves are in the graph.
+A question fails only on evidence: the digits have no contacts, and the other spelling has. Digits that an earlier release put on a list or into a case are answered as they stand, or one of them would keep the console from showing the whole list. Lists and cases are about future calls too, so they fail unless the digits themselves are in the graph.
 
 We first meant to refuse an erasure before it is made. But the old digits may be on a list or in a note, and one refused request would stop a long file. So the digits are always erased, and the reply is a conflict if that may not have been enough. That includes the case in which neither spelling has contacts, since the other may be in an alert, in the days, or in a batch that T has not reached. The command sends both spellings of a number in one request, and goes on after a conflict.
+
+A tester then found that this refused nearly every long list of pseudonyms, since about one random id of 15 digits in 550 has another spelling. Asking for evidence everywhere would have let old digits onto a list before their first call. So the stricter rule now holds only if every number of the request is a telephone number, which a list of pseudonyms practically never is. A lone pseudonym can still be refused by that chance.
 
 ## Cost
 

@@ -1088,7 +1088,7 @@ def _by_length(column: pd.Series) -> dict[int, list[str]]:
 
 
 def _is_round(text: str) -> bool:
-    if not text.isdigit():
+    if not text.isdigit() or int(text) <= 1 << 24:
         return False
     short = np.float32(text)
     return text.endswith("000") or int(text) in (int(short), int(float(str(short))))

@@ -10,4 +10,4 @@ A file with Mexico's old `5215526189501` was ingested, and the manual's own Pyth
 
 **Tests.** `OtherSpellingsTest`, `EraseSpellingTest`, and the table `spellings.tsv`, which the file reader, the API and Python must all agree with.
 
-**Cost.** A request with such digits takes up to two more look-ups. An id that is no telephone number, but happens to have another spelling, can be listed before its first call only together with that spelling, and its erasure reports a conflict if it had no contacts.
+**Cost.** A request with such digits takes up to two more look-ups. A lone id that is no telephone number, but happens to have another spelling, can be listed before its first call only together with that spelling, and its erasure reports a conflict if it had no contacts.

@@ -26,6 +26,6 @@ A later tester found three more cuts that got through, on real processes.
 
 Most cut numbers are still rejected, because [every number needs a length of its country](../plain-files.md#numbers). What gets in is a cut that leaves a valid row: an id under `--any-id`, a number of a country with several lengths, or a time that is still a time.
 
-**A narrower rule came back.** Of 95 cuts that a tester made, 14 gave a false telephone number, and a false edge can only be removed by an erasure, while a refused line costs one line end. So `LastRow` rejects an unended last line if more digits would make its number another valid one, or if its time ends sooner than the one above. It asks the library and not the table of lengths, so Singapore's and Brazil's ordinary numbers pass. Gzipped files are exempt. A whole file that ends in a German number without a line end is refused again, and we accept that. A cut in a plain id stays open, and has its `@KnownBug` test again.
+**A narrower rule came back.** Of 95 cuts that a tester made, 14 gave a false telephone number, and a false edge can only be removed by an erasure, while a refused line costs one line end. So `LastRow` rejects an unended last line if more digits would make its number another valid one, or if its time has the shape of the start of the one above. Comparing only lengths refused `CET` below `CEST`. It asks the library and not the table of lengths, so Singapore's and Brazil's ordinary numbers pass. Gzipped files are exempt. A whole file that ends in a German number without a line end is refused again, and we accept that. A cut in a plain id stays open, and has its `@KnownBug` test again.
 
 **Test.** `OrdinaryFilesTest.unlessItsNumberMayHaveLostDigitsAndNoChecksumSaysOtherwise`, `SavedFilesTest.aLastTimeThatIsCutOffIsRejected`, `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the three after it.

@@ -13,7 +13,7 @@ Python took floats of 32 bits inside an Arrow column or a category. Both it and 
 | The file's first twenty numbers are multiples of 32 or of 1,000 | It misses a float as it is printed, `4791234600`. It also misses one rounded column, and a spreadsheet that rounds only from twelve digits on |
 | **By column and length, a number ends in 000 or survives a float, exactly or as printed** | About one real number of ten digits in 200 is round. Twenty are asked of one column, since callers may all be switchboards, and six of both together |
 
-Rows are held back while a length is in doubt, or the first nineteen would be saved before the refusal.
+Rows are held back while a length is in doubt, or the first nineteen would be saved before the refusal. A tester found that our first version called all of Bahrain's landlines round, since a float holds every number up to 16,777,216.
 
 **Tests.** `OrdinaryFilesTest.numbersThatWereRoundedAndWrittenOutAgainAreRefusedBeforeAnyIsSent`, and two of the Python client's.
 

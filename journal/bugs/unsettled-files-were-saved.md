@@ -8,6 +8,8 @@ An Iceberg table's folder, or one day's folder of a Delta table, saved rows that
 
 **Fix.** `UnsettledFiles` looks in every folder above each Parquet file, also one that was named by itself, as a shell's pattern does. It knows the endings that copying tools use. Both checks come before anything is sent.
 
+The first version also refused Dask's finished files, which are called `0.part`, and a folder with a hidden `.tmp` file. A tester found both.
+
 **Tests.** `OrdinaryFilesTest.aFileOfATableWithALogIsRefusedFromAnyOfItsFolders`, and the one after it.
 
 **Cost.** A whole file with such a name must be renamed. A tool that copies in place under the final name still shows only by [its last line](cut-file-gave-a-false-number.md).

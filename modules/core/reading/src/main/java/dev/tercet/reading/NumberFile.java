@@ -18,25 +18,34 @@ import org.jspecify.annotations.Nullable;
  * reading, since somebody would go unwatched.
  */
 public final class NumberFile {
-    private static final Pattern NUMBERS = Pattern.compile(
-            "(?i)((tele)?phone|mobile|subscriber)([ _-]?(numbers?|no\\.?|nr\\.?))?s?|numbers?|msisdns?");
+    /** A node reads such files too, and a row of short fields takes fifty times its length while it is split. */
+    private static final int MAX_ROW_CHARS = 32 << 10;
+
+    /** Titles, headers and comments with a delimiter. Each of their fields is tried as a number. */
+    private static final int MAX_OTHER_LINES = 100;
+
+    private static final int MAX_NUMBER_CHARS = 100;
+
+    /** The second are looked for only in a header that has none of the first. */
+    private static final List<Pattern> NUMBERS = List.of(
+            Pattern.compile("((tele)?phone[ _-]?)?numbers?|subscribers?|msisdns?|(tele)?phones?"),
+            Pattern.compile("((tele)?phone|mobile|subscriber)([ _-]?(numbers?|no\\.?|nr\\.?))?"));
+
     private static final Pattern NOTES = Pattern.compile("(?i)notes?|reasons?|comments?|why");
     private static final Pattern THRESHOLDS = Pattern.compile("(?i)thresholds?");
     private static final Pattern EMPTY = Pattern.compile("[\\s\\p{Zs},;|\"]*|\\s*#( [^,;|\t]*)?|\"?sep=.\"?");
-
-    /** A node reads such files too, and a row of short fields takes fifty times its length while it is split. */
-    private static final int MAX_ROW_CHARS = 32 << 10;
 
     /** The places of the notes and the thresholds are -1 if there are none. */
     private record Header(char delimiter, List<String> names, int numbers, int notes, int thresholds) {}
 
     private final Input file;
-    private final Pattern wanted;
+    private final List<Pattern> wanted;
     private final @Nullable String column;
     private final SubscriberReader reader;
     private final Lines lines;
     private final List<Alerts.Addition> rows = new ArrayList<>();
     private @Nullable Header header;
+    private int otherLines;
 
     /** Why a line is no row. A header below it shows that it was a title. */
     private @Nullable TercetException unlessTitle;
@@ -45,7 +54,7 @@ public final class NumberFile {
             throws IOException {
         this.file = file;
         this.column = column;
-        this.wanted = column == null ? NUMBERS : Pattern.compile("(?iu)" + Pattern.quote(column));
+        this.wanted = column == null ? NUMBERS : List.of(Pattern.compile("(?iu)" + Pattern.quote(column)));
         this.reader = reader;
         this.lines = new Lines(file, in, MAX_ROW_CHARS, "20,000");
     }
@@ -80,7 +89,9 @@ public final class NumberFile {
             rows.add(header == null ? alone(line) : rowOf(line, header));
         } catch (Rejected e) {
             TercetException bad = file.badLine(lines.rowLine(), e.reason());
-            if (hasSubscriber(line)) {
+            if (++otherLines > MAX_OTHER_LINES) {
+                throw file.badLine(lines.rowLine(), "over " + MAX_OTHER_LINES + " lines are neither rows nor empty");
+            } else if (hasSubscriber(line)) {
                 throw rows.isEmpty() || unlessTitle == null ? bad : unlessTitle;
             } else if (line.stripLeading().startsWith("# ") && (header == null || header.numbers == 0)) {
                 return;
@@ -89,7 +100,7 @@ public final class NumberFile {
             if (next.isPresent()) {
                 header = next.get();
                 unlessTitle = null;
-            } else if (!rows.isEmpty() || !mayBeInTitle()) {
+            } else if (!rows.isEmpty() || !mayBeInTitle() || (header != null && hasNoLetter(line))) {
                 throw unlessTitle == null ? bad : unlessTitle;
             } else if (unlessTitle == null) {
                 unlessTitle = bad;
@@ -104,7 +115,7 @@ public final class NumberFile {
 
     /** Files that were joined repeat their header. In any other row, a word such as "phone" is a value. */
     private boolean mayFollow(Header next) {
-        return (rows.isEmpty() && mayBeInTitle() && (header == null || next.names.size() > 1))
+        return (rows.isEmpty() && mayBeInTitle())
                 || (header != null
                         && unlessTitle == null
                         && next.names.stream()
@@ -121,7 +132,7 @@ public final class NumberFile {
 
     private boolean isSubscriber(String field) {
         try {
-            return !PhoneNumbers.isTooShort(reader.read(field));
+            return field.length() <= MAX_NUMBER_CHARS && !PhoneNumbers.isTooShort(reader.read(field));
         } catch (Rejected e) {
             return false;
         }
@@ -138,7 +149,11 @@ public final class NumberFile {
                 // Another delimiter may explain the quotes.
                 continue;
             }
-            int[] found = placesOf(wanted, names);
+            int[] found = wanted.stream()
+                    .map(name -> placesOf(name, names))
+                    .filter(places -> places.length > 0)
+                    .findFirst()
+                    .orElse(new int[0]);
             if (found.length > 1) {
                 throw file.badLine(
                         lines.rowLine(),
@@ -206,13 +221,20 @@ public final class NumberFile {
     /** A stray quote would otherwise swallow the rows up to the next one. */
     private @Nullable String restOfQuote(Header header) throws IOException {
         String line = lines.continueRow();
-        List<String> fields = line == null ? List.of() : Fields.splitPlainly(line.replace("\"", ""), header.delimiter);
-        if (line == null
-                || cell(fields, header.numbers).matches("[^\\p{L}\\d]*+\\d\\P{L}*+")
-                || isSubscriber(cell(fields, header.numbers))) {
+        if (line == null || mayBeRow(Fields.splitPlainly(line.replace("\"", ""), header.delimiter), header)) {
             throw file.badLine(lines.rowLine(), "a quote is not closed before the next row");
         }
         return line;
+    }
+
+    private boolean mayBeRow(List<String> fields, Header header) {
+        String number = cell(fields, header.numbers);
+        return isSubscriber(number)
+                || (fields.size() >= header.names.size() && !number.isEmpty() && hasNoLetter(number));
+    }
+
+    private static boolean hasNoLetter(String text) {
+        return text.chars().noneMatch(Character::isLetter);
     }
 
     private static String cell(List<String> fields, int at) {

@@ -28,6 +28,9 @@ class NumberFileTest {
                 "sep=;\r\nPhone No.;Name\r\n@A;Kari\r\n@B;Ola",
                 "number,reported_by,reason\n@A,subscriber,\n@B,phone,\n",
                 "number,by\n@A,bank\nby,number\nbank,@B\n",
+                "Mobile numbers\nCase 17, from the police\nmsisdn\n@A\n@B\n",
+                "msisdn,mobile,reason\n@A,yes,\n@B,no,\n",
+                "number,reason\n@A,\"seen on\n2027-01-03\nin Oslo\"\n@B,\n",
                 "#,number\n1,@A\n# 2,@B\n",
                 "number,reason\n@A,\n# checked, twice\n@B,\n"
             })
@@ -76,6 +79,12 @@ class NumberFileTest {
             assertThatThrownBy(() -> read(before + piece.repeat(50_000) + "a\n", null))
                     .hasMessageContaining("does not end within 20,000 characters");
         }
+    }
+
+    @Test
+    void aTitleHasABoundToo() {
+        assertThatThrownBy(() -> read("a,title\n".repeat(101) + "number\n@A\n", null))
+                .hasMessageContaining("line 101");
     }
 
     private static List<Addition> read(String text, @Nullable String column) throws IOException {

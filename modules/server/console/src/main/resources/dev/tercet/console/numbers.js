@@ -53,7 +53,7 @@ export async function readNumberFile(file) {
     return await upload('/v1/written-numbers', file);
   } catch (problem) {
     if (!['bad_record', 'bad_request'].includes(problem.code)) return {problem: explain(problem)};
-    return {problem: `${problem.message}.${/ --[a-z]/.test(problem.message) ? ' Such options belong to the command “tercet list”.' : ''}`};
+    return {problem: `${problem.message}.${/ --[a-z]/.test(problem.message) ? ' Write each number with its +, or load the file with the command “tercet list”, which has such options.' : ''}`};
   }
 }
 

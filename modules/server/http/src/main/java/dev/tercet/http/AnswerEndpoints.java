@@ -57,7 +57,7 @@ final class AnswerEndpoints {
     AnswerEndpoints(Backend backend, Floors floors, ReadAudit audit, Metrics metrics, Limits limits) {
         this.answers = backend.answers();
         this.alerts = backend.alerts();
-        this.spellings = new OtherSpellings(answers);
+        this.spellings = new OtherSpellings(answers, alerts);
         this.floors = floors;
         this.audit = audit;
         this.shared = new SharedLookUps(answers::placeOf, answers::subscribers, SharedLookUps::pause);

@@ -94,9 +94,9 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new AnswerEndpoints(backend, floors, reads, metrics, limits).routes());
         routes.add(new SignInEndpoint(gate).route());
         routes.addAll(WrittenNumber.routes(status));
-        OtherSpellings spellings = new OtherSpellings(backend.answers());
+        OtherSpellings spellings = new OtherSpellings(backend.answers(), backend.alerts());
         routes.addAll(new AlertEndpoints(backend.alerts(), spellings, audit, metrics, limits).routes());
-        watches = new WatchEndpoint(backend.answers(), floors, status, reads, metrics, limits);
+        watches = new WatchEndpoint(backend.answers(), spellings, floors, status, reads, metrics, limits);
         routes.add(watches.route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), spellings, audit).routes());

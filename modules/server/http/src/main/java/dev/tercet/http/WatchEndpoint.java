@@ -35,6 +35,7 @@ final class WatchEndpoint implements AutoCloseable {
     private record Frozen(long watermark, List<Status.Cause> heldBackBy) {}
 
     private final Answers answers;
+    private final OtherSpellings spellings;
     private final Floors floors;
     private final Ticker defaultTicker;
     private final Ticker localTicker;
@@ -44,8 +45,15 @@ final class WatchEndpoint implements AutoCloseable {
     private final long frozenMs;
 
     WatchEndpoint(
-            Answers answers, Floors floors, RecentStatus status, ReadAudit audit, Metrics metrics, Limits limits) {
+            Answers answers,
+            OtherSpellings spellings,
+            Floors floors,
+            RecentStatus status,
+            ReadAudit audit,
+            Metrics metrics,
+            Limits limits) {
         this.answers = answers;
+        this.spellings = spellings;
         this.floors = floors;
         this.defaultTicker = new Ticker(answers, false);
         this.localTicker = new Ticker(answers, true);
@@ -76,7 +84,7 @@ final class WatchEndpoint implements AutoCloseable {
                 : Parameters.parse("Last-Event-ID", lastId, 0, Long.MAX_VALUE);
         try (Quota.Share _ = watchers.take(exchange.token().id(), 1 + numbers.size() / NUMBERS_PER_WATCHER)) {
             audit.lookUp(exchange, "watch", numbers);
-            new OtherSpellings(answers).requireNoneMissed(numbers);
+            spellings.requireNoneMissed(numbers);
             // The ticker's last count may be older than an answer that the client has had, so the first is asked for
             // anew. Without a quorum it may be older too, so it is local only if the client has asked for that.
             Ticker.Reading<Answers.Count> first = new Ticker.Reading<>(

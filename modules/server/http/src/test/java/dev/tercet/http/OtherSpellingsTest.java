@@ -48,8 +48,8 @@ class OtherSpellingsTest extends Served {
     void anErasureIsSavedButSucceedsOnlyIfItCannotHaveMissedItsSubscriber() throws IOException {
         assertNamesTheSavedSpelling(call("DELETE /v1/subscribers/" + OLD, operator));
         cluster.withoutContacts = Set.of(OLD, SAVED);
-        assertNamesTheSavedSpelling(call("POST /v1/erasures?numbers=7," + OLD, operator));
-        assertThat(cluster.privacy.erased).containsExactly(OLD, 7L, OLD);
+        assertNamesTheSavedSpelling(call("POST /v1/erasures?numbers=4791234567," + OLD, operator));
+        assertThat(cluster.privacy.erased).containsExactly(OLD, 4_791_234_567L, OLD);
         assertThat(call("POST /v1/erasures?numbers=" + OLD + "," + SAVED, operator)
                         .status())
                 .isEqualTo(200);
@@ -65,13 +65,33 @@ class OtherSpellingsTest extends Served {
     void aListOrACaseTakesAnOldSpellingOnlyIfTheGraphHasIt() throws IOException {
         cluster.withoutContacts = Set.of(OLD, SAVED);
         assertNamesTheSavedSpelling(call("PUT /v1/lists/watch/" + OLD, operator));
-        assertNamesTheSavedSpelling(post("/v1/lists/allow", JSON, "{\"numbers\": [7, " + OLD + "]}"));
-        assertNamesTheSavedSpelling(post("/v1/alerts", JSON, "{\"members\": [7, " + OLD + "]}"));
+        assertNamesTheSavedSpelling(post("/v1/lists/allow", JSON, "{\"numbers\": [4791234567, " + OLD + "]}"));
+        assertNamesTheSavedSpelling(post("/v1/alerts", JSON, "{\"members\": [4791234567, " + OLD + "]}"));
         assertThat(cluster.alerts.added).isEmpty();
         post("/v1/lists/watch", JSON, "{\"numbers\": [\"+52 1 55 2618 9501\"]}");
         cluster.withoutContacts = Set.of();
         call("PUT /v1/lists/watch/" + OLD, operator);
         assertThat(cluster.alerts.added).map(Alerts.Addition::subscriber).containsExactly(SAVED, OLD);
+    }
+
+    @Test
+    void amongIdsThatAreNoTelephoneNumbersOnlyTheGraphCanShowAMiss() throws IOException {
+        String list = "{\"numbers\": [999000111222333, " + OLD + "]}";
+        String erasure = "POST /v1/erasures?numbers=999000111222333," + OLD;
+        cluster.withoutContacts = Set.of(OLD, SAVED);
+        assertThat(post("/v1/lists/watch", JSON, list).status()).isEqualTo(200);
+        assertThat(call(erasure, operator).status()).isEqualTo(200);
+        cluster.withoutContacts = Set.of(OLD);
+        assertNamesTheSavedSpelling(post("/v1/lists/watch", JSON, list));
+        assertNamesTheSavedSpelling(call(erasure, operator));
+    }
+
+    /** An earlier release took such digits, and one of them must not keep a whole list from being followed. */
+    @Test
+    void digitsThatAreOnAListCanStillBeAskedAbout() throws IOException {
+        cluster.withoutContacts = Set.of(OLD);
+        cluster.alerts.numbers = new Alerts.Numbers(List.of(new Alerts.Listed(OLD, "nils", 3_000, "")));
+        assertThat(get("/v1/subscribers?numbers=7," + OLD).status()).isEqualTo(200);
     }
 
     @Test

@@ -52,7 +52,8 @@ final class KafkaCommand implements Callable<Void> {
     private boolean allowsMostlyBad;
 
     // A list that has dropped its oldest erasures cannot keep a replay from undoing those, so the source stops
-    // (journal/bugs/more-replays-undid-erasures.md). Turn this on if you will erase again afterwards, from an exported list.
+    // (journal/bugs/more-replays-undid-erasures.md). Turn this on if you will erase again afterwards, from an exported
+    // list.
     @Option(
             names = "--allow-unlisted-erasures",
             description = "Read messages again even if the list of erasures is not complete.")

@@ -16,22 +16,29 @@ final class LastRow {
     /** What stands before a time's zone or the half of its day. */
     private static final Pattern CLOCK = Pattern.compile("^.*?\\d\\d?:\\d\\d(:\\d\\d([.,]\\d+)?)?");
 
+    /** The rest of an address, or of a float, shows that the digits before it are whole. */
+    private static final Pattern ENDED = Pattern.compile("[@;>]|^\\d+\\.0$");
+
     private LastRow() {}
 
     static void requireWholeId(String field, Ids ids) throws Rejected {
-        if (ids.areTelephoneNumbers()
-                && !field.isEmpty()
-                && Character.isDigit(field.charAt(field.length() - 1))
-                && NumberingPlan.mayGoOn(ids.read(field))) {
+        if (ids.areTelephoneNumbers() && !ENDED.matcher(field).find() && NumberingPlan.mayGoOn(ids.read(field))) {
             throw new Rejected("the last number is also the start of a longer one" + REMEDY);
         }
     }
 
     /** @param above the same field of the row before */
     static void requireWholeTime(String field, String above) throws Rejected {
-        if (CLOCK.matcher(field).replaceFirst("").length()
-                < CLOCK.matcher(above).replaceFirst("").length()) {
+        String shape = shapeOf(field);
+        if (shapeOf(above).startsWith(shape) && !shapeOf(above).equals(shape)) {
             throw new Rejected("the last time ends sooner than the one above it" + REMEDY);
         }
+    }
+
+    private static String shapeOf(String time) {
+        return CLOCK.matcher(time.strip())
+                .replaceFirst("")
+                .replaceAll("\\d", "0")
+                .replace('-', '+');
     }
 }

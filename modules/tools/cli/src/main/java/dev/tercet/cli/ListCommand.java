@@ -116,7 +116,7 @@ final class ListCommand implements Callable<Void> {
                         .map(row -> new Alerts.Addition(
                                 row.subscriber(),
                                 row.note() == null ? note : row.note(),
-                                row.threshold() == null ? threshold : row.threshold()))
+                                row.threshold() == null || list == Alerts.ListName.ALLOW ? threshold : row.threshold()))
                         .toList());
     }
 

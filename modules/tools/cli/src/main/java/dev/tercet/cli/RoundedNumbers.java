@@ -14,9 +14,8 @@ import java.util.Set;
  * while all numbers of some length in a column are round, which nearly always ends with the next row.
  */
 final class RoundedNumbers {
-    /** A float holds all shorter numbers. */
+    private static final int FLOATS_HOLD_ALL = 1 << 24;
     private static final int LEAST_DIGITS = 8;
-
     private static final int MOST_DIGITS = 15;
 
     /** The callers may all be switchboards, whose numbers are round. */
@@ -111,8 +110,9 @@ final class RoundedNumbers {
         }
         long number = Long.parseLong(digits);
         float nearest = (float) number;
-        return number % 1_000 == 0
-                || number == (long) nearest
-                || number == new BigDecimal(Float.toString(nearest)).longValue();
+        return number > FLOATS_HOLD_ALL
+                && (number % 1_000 == 0
+                        || number == (long) nearest
+                        || number == new BigDecimal(Float.toString(nearest)).longValue());
     }
 }

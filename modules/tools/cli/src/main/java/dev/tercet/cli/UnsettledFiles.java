@@ -16,6 +16,9 @@ final class UnsettledFiles {
     private static final Pattern UNFINISHED = Pattern.compile("(?i)_temporary|.*\\.(filepart|part|partial|te?mp|gstmp"
             + "|_copying_|(cr|op)?download|in-?progress|incomplete|writing|uploading|aria2)");
 
+    /** Dask calls its finished files so, and a folder's hidden files are not read. */
+    private static final Pattern HARMLESS = Pattern.compile("\\d+\\.part|[._][^=]*\\.[^=]*");
+
     /** A program may well write a whole file under such a name, and then name it on the command line. */
     private static final Pattern SCRATCH = Pattern.compile("(?i)[^.]*\\.te?mp");
 
@@ -27,6 +30,7 @@ final class UnsettledFiles {
         if (LOGS.contains(name)) {
             throw inTable(entry.getPath(), entry);
         } else if (UNFINISHED.matcher(name).matches()
+                && !HARMLESS.matcher(name).matches()
                 && !(isNamed && SCRATCH.matcher(name).matches())) {
             throw new InputFile(entry.getPath())
                     .badRequest("has a name which says that it is unfinished, so nothing was read. Wait for the copy or"

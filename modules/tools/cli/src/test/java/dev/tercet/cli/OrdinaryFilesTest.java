@@ -171,6 +171,7 @@ class OrdinaryFilesTest {
     void unlessItsNumberMayHaveLostDigitsAndNoChecksumSaysOtherwise() throws IOException {
         assertRejects("add a line end", "A,B\nB,C\nA,+49301234567");
         assertRejects("add a line end", "caller,callee\nA,B\nB,C\nA,0049 30 1234567", "--region=NO");
+        assertRejects("add a line end", "A,B\nB,C\nA,+49 30 1234 ");
         read("A,+49301234567\n");
         assertThat(records).hasSize(1);
         Path zipped = folder.resolve("calls.gz");
@@ -204,6 +205,9 @@ class OrdinaryFilesTest {
             read(calls(2, round, round));
             assertThat(records).hasSize(2);
         }
+        LongFunction<String> inBahrain = number -> "136" + (10_000 + number % 89_999);
+        read(calls(30, inBahrain, inBahrain), "--region=BH", "--national", rejects());
+        assertThat(records).isNotEmpty();
         // A spreadsheet leaves numbers of up to eleven digits alone.
         String mixed = calls(60, exact, number -> number % 2 == 0 ? "" + number : "4420" + number / 100_000 + "000");
         assertThatThrownBy(() -> read(mixed)).hasMessageContaining("12 digits");
@@ -237,6 +241,10 @@ class OrdinaryFilesTest {
             }
             Files.delete(arriving);
         }
+        Files.writeString(folder.resolve("0.part"), numbers("B,C\n"));
+        Files.writeString(folder.resolve(".editor.tmp"), "anything");
+        read(folder);
+        assertThat(records).hasSize(2);
     }
 
     @Test

@@ -76,6 +76,14 @@ class SavedFilesTest {
         assertThat(run.out()).as(run.err()).contains("to 2026-12-25T15:46:00Z");
     }
 
+    @ParameterizedTest
+    @CsvSource({"2026-10-24 16:05 CEST, 2026-10-26 16:05 CET", "10.12.2026 16.05, 9.12.2026 9.05"})
+    void norDoesOneThatIsOnlyShorter(String above, String last, @TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("calls.csv"), "source,target,at\n1,2," + above + "\n2,3," + last);
+        Run run = Run.tercet("count", file, "--time-column=at", "--time-zone=UTC");
+        assertThat(run.out()).as(run.err()).contains("2 edges");
+    }
+
     @Test
     void noTextOfAFileReachesASpreadsheetAsAFormula(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("names.csv"), "source,target\n@ann,=ROW()\n@SUM(x),bo\n=1+1\n");
