@@ -63,6 +63,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Voters and the registry
 
+- [Voters behind a long detour had no leader for 18 to 35 s](election-behind-a-long-detour.md)
 - [A rollback to copies of a stopped cluster raised no alarm](cold-copy-raised-no-alarm.md)
 - [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)

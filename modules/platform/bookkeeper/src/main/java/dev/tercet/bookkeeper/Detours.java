@@ -101,6 +101,12 @@ final class Detours implements AutoCloseable {
         }
     }
 
+    /** 0 if the voter is dialled directly. */
+    int linksOfDetourTo(long voter) {
+        List<String> path = paths.getOrDefault(voters.name(voter), List.of());
+        return isDetour(path) ? path.size() - 1 : 0;
+    }
+
     /** Whether a connection to the voter that was begun so long ago has probably gone along a dead link. */
     boolean doubts(long voter, Duration age) {
         Stopwatch changed = sinceChange.get(voter);

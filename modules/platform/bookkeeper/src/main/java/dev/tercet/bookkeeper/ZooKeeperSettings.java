@@ -60,6 +60,8 @@ final class ZooKeeperSettings {
                 // ZooKeeper's check looks the peer's address up in reverse, which fails behind a proxy or NAT.
                 set(prefix + "hostnameVerification", false);
             }
+            // Its handshake takes a round trip less than that of ZooKeeper's choice, 1.2, which is still accepted.
+            set("ssl.quorum.protocol", "TLSv1.3");
             set("authProvider.x509", X509AuthenticationProvider.class.getName());
         }
         ProviderRegistry.initialize();

@@ -79,18 +79,30 @@ class PartitionShapesTest {
 
     @Test
     void allLinksLeadToOneFollowerUnderTlsAndThenHeal() throws Exception {
+        start(20, secrets());
+        goesOnIn("AE BE CE DE");
+        assertThat(cluster.runningVoters()).anyMatch(this::followsByADetour);
+        cluster.wires.set((_, _) -> true);
+        await("no detour is left", () -> cluster.runningVoters().stream().noneMatch(this::followsByADetour));
+        await("all follow again", this::areAllLed);
+    }
+
+    /** The last leader has the newest log, and is elected again although a follower is two of the longest links away. */
+    @Test
+    void theLeaderNeedsAFollowerBehindALongDetourUnderTls() throws Exception {
+        start(250, secrets());
+        goesOnIn("AB AC BC");
+        goesOnIn("AB BC");
+    }
+
+    private Path secrets() throws Exception {
         Path secrets = root.resolve("secrets");
         Certificates members = TlsTest.selfSigned(secrets);
         for (int node = 0; node < SIZE; node++) {
             Files.copy(members.certificate(), secrets.resolve(TestCluster.name(node) + ".pem"));
             Files.copy(members.key(), secrets.resolve(TestCluster.name(node) + ".key"));
         }
-        start(20, secrets);
-        goesOnIn("AE BE CE DE");
-        assertThat(cluster.runningVoters()).anyMatch(this::followsByADetour);
-        cluster.wires.set((_, _) -> true);
-        await("no detour is left", () -> cluster.runningVoters().stream().noneMatch(this::followsByADetour));
-        await("all follow again", this::areAllLed);
+        return secrets;
     }
 
     /** For example {@code -Dtercet.shapes=0..200}. Each of those seeds draws two shapes, which follow each other. */
