@@ -51,4 +51,4 @@ The voters noticed, since their machine had kept running, and were started with 
 
 What remains is a limit: batches of a producer that has ended, that are older than it holds, or that came from another client.
 
-**Test.** `HeldBatchesTest`, `ClusterDestinationTest`, `PollLoopTest.anOffsetWaitsForItsBatchesToBeConfirmedSoThatTheyOutliveTheSourceAndTheSitesDisks`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. `disksThatAllForgetTheirLastMomentLoseNothingEarlier` is the case above, and shows that only the last batch goes. Two tests that demanded that the loss be noticed could never pass, and are deleted.
+**Test.** `HeldBatchesTest`, `ClusterDestinationTest`, `PollLoopTest.anOffsetWaitsForItsBatchesToBeConfirmedSoThatTheyOutliveTheSourceAndTheSitesDisks`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. `disksThatAllForgetTheirLastMomentLoseNothingEarlier` is the case above, and shows that only the last batch goes. `andTheLossOfThatMomentIsNoticed` is expected to fail.

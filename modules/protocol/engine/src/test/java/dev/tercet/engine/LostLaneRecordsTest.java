@@ -10,6 +10,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,6 +232,26 @@ class LostLaneRecordsTest {
     /** Nothing but the two copies' machines is within reach, so no other disk can know of the batch. */
     @Test
     void disksThatAllForgetTheirLastMomentLoseNothingEarlier() {
+        afterAllDisksForget(
+                (cluster, earlier) -> assertThat(edges(cluster)).isPositive().isEqualTo(earlier));
+    }
+
+    @Test
+    @KnownBug(page = "every-copy-of-a-lane-is-old", failsWith = "the edges of a cluster that calls itself fresh")
+    void andTheLossOfThatMomentIsNoticed() {
+        afterAllDisksForget((cluster, _) -> {
+            if (cluster.status().state() == Status.State.FRESH) {
+                assertThat(edges(cluster))
+                        .as("the edges of a cluster that calls itself fresh")
+                        .isEqualTo(cluster.edges());
+            } else {
+                awaitLoss(cluster, "a");
+            }
+        });
+    }
+
+    /** @param judge is given the number of edges before the batch that was forgotten */
+    private static void afterAllDisksForget(ObjLongConsumer<Cluster> judge) {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
             cluster.awaitWhole();
             cluster.world.cutSite(2);
@@ -248,7 +270,7 @@ class LostLaneRecordsTest {
             cluster.world.heal();
             cluster.startAll().world.runFor(20_000);
 
-            assertThat(edges(cluster)).isPositive().isEqualTo(earlier);
+            judge.accept(cluster, earlier);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -153,6 +154,28 @@ class RolledBackRegistryTest {
         misled.wipe();
         cluster.startAll().awaitWhole();
         cluster.assertGraphsHoldEveryEdge();
+    }
+
+    @Test
+    @KnownBug(page = "rollback-that-no-running-node-has-seen", failsWith = "the watermark after the rollback")
+    void noOlderWatermarkIsShownBeforeANodeWithProofHasStarted() {
+        Map<String, Registry.Document> old = world.documents();
+        List<Machine> voters =
+                cluster.topology.voters().stream().map(world::machine).toList();
+        List<Machine.Backup> disks = voters.stream().map(Machine::backUp).toList();
+        world.runFor(10_000);
+        long seen = cluster.status().watermark();
+        world.machines().forEach(Machine::kill);
+        putBack(old);
+        for (int voter = 0; voter < voters.size(); voter++) {
+            voters.get(voter).rollBack(disks.get(voter));
+            cluster.start(voters.get(voter));
+        }
+        world.runUntil(() -> cluster.statusIfUp().isPresent(), 10_000);
+        cluster.statusIfUp()
+                .ifPresent(status -> assertThat(status.watermark())
+                        .as("the watermark after the rollback")
+                        .isGreaterThanOrEqualTo(seen));
     }
 
     @Test
