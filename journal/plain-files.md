@@ -87,3 +87,15 @@ Whole processes on four cores of a busy machine, old and new in turn, four runs 
 | Reading 5M rows of five columns | 3.5 to 4.4 | 3.9 to 4.6 |
 
 Python's `ingest` now takes about 2 µs for each distinct number, where integers used to cost next to nothing.
+
+The later checks of [guessed ends](bugs/count-trusted-names-and-ignored-comments.md) and [rounded numbers](bugs/rounded-numbers-were-saved.md) were timed in the same way, on two million random rows and five cores of a busy machine, three runs each.
+
+| | `025c0780` | `9b4cf2e3` |
+|---|--:|--:|
+| `count`, pairs | 4.5 to 4.6 | 4.6 to 4.8 |
+| `count`, binary pairs | 2.5 to 2.8 | 2.6 to 2.9 |
+| `count`, names with a third column to compare and a weight | 7.3 to 8.3 | 9.6 to 10.4 |
+| `count --international`, which reads as `ingest` does | 5.6 to 5.8 | 6.0 to 6.4 |
+| Python's `ingest`, up to its first batch | 3.1 to 3.2 | 3.6 to 3.8 |
+
+Naming the ends with `--columns` skips the comparison.
