@@ -27,7 +27,7 @@ Neither begins until the load has lasted 3 s, or 30 s if T has been late. After 
 - **Second copies are compared** (`Referee`). Equal bytes cost one comparison. Otherwise credits are compared by their sums, and other messages without their stored dates, which may have faded differently. A difference opens a dispute.
 - **The race is the judge of a slow machine.** A node that loses three spells by a factor of two gives its work away. That replaced a guessed factor for cold caches, the comparison with the other site, and three rules about who may take over. `Slowness` has under half of its lines left.
 
-Each twin may lack a message that only the other has, if two team mates start again at the same moment. Neither would get its rewind. So the second also sits out once it has waited 3 s for a round. This case is reasoned, and no test reaches it.
+Each twin may lack a message that only the other has, if two team mates start again at the same moment. Neither would get its rewind. So the second also sits out once it has waited 3 s for a round. `RaceTest.twinsThatEachLackAnotherMessageDoNotWaitForEachOther` stages that, and the team stands still without the rule.
 
 ## The yardstick
 

@@ -10,6 +10,7 @@ import dev.tercet.platform.Stage;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -79,6 +80,25 @@ class RaceTest {
 
         assertThat(rig.count(Counter.GRAPH_RACES_LOST, List.of("a-1"))).isPositive();
         assertThat(disturbances()).isEqualTo(disturbances);
+    }
+
+    /** Each twin of part 0 asks another part for messages that are gone. A part rewinds only if every leader has asked. */
+    @Test
+    void twinsThatEachLackAnotherMessageDoNotWaitForEachOther() {
+        Round gone = Round.lastOf(rig.checked());
+        rig.world.runFor(5_000);
+        long rewinds = rig.count(Counter.GRAPH_REWINDS, LEADERS);
+        long lostRaces = rig.count(Counter.GRAPH_RACES_LOST, List.of(SPARE));
+
+        rig.setback = listen -> Optional.of(gone)
+                .filter(_ -> listen.receiver() == 0
+                        && listen.sender().index() == (listen.node().equals(SPARE) ? 4 : 2));
+
+        assertThat(rig.world.runUntil(() -> rig.count(Counter.GRAPH_REWINDS, LEADERS) > rewinds, 10_000))
+                .as("the first twin gets its rewind")
+                .isTrue();
+        assertThat(rig.count(Counter.GRAPH_RACES_LOST, List.of(SPARE))).isGreaterThan(lostRaces);
+        rig.setback = _ -> Optional.empty();
     }
 
     @Test

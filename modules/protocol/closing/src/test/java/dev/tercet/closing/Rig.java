@@ -17,22 +17,29 @@ import dev.tercet.feed.Merge;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.SmallHeap;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Stage;
 import dev.tercet.platform.tuning.Tuning;
 import dev.tercet.store.Stores;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -63,6 +70,9 @@ final class Rig implements AutoCloseable {
     }
 
     final World world;
+
+    /** A leader asks for its messages from this round on, in place of the next one that it needs. */
+    Function<Listen, Optional<Round>> setback = _ -> Optional.empty();
 
     private final long seed;
     private final Tuning tuning;
@@ -100,7 +110,8 @@ final class Rig implements AutoCloseable {
 
     void boot(String node) {
         Machine machine = world.machine(node);
-        Platform platform = machine.boot(tuning);
+        Platform plain = machine.boot(tuning);
+        Platform platform = plain.withNetwork(withSetbacks(plain.network()));
         long first = record.firstEpoch();
         Membership membership = new Membership(
                 platform,
@@ -120,6 +131,48 @@ final class Rig implements AutoCloseable {
                 platform.scope().spawn("tally", () -> checkCredits(platform, feeds));
             }
         });
+    }
+
+    private Network withSetbacks(Network real) {
+        return (Network) Proxy.newProxyInstance(
+                Network.class.getClassLoader(), new Class<?>[] {Network.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("open") && arguments[2] instanceof Listen listen) {
+                        return open(real, (String) arguments[0], listen);
+                    }
+                    try {
+                        return method.invoke(real, arguments);
+                    } catch (InvocationTargetException thrown) {
+                        throw thrown.getCause();
+                    }
+                });
+    }
+
+    /** A stream breaks when its setback changes. */
+    private Network.Inbound<Listen.Letter> open(Network real, String node, Listen listen) {
+        Optional<Round> from = setback.apply(listen);
+        Network.Inbound<Listen.Letter> stream = real.open(
+                node,
+                Listen.RPC,
+                new Listen(
+                        listen.sender(),
+                        listen.receiver(),
+                        listen.node(),
+                        from.orElse(listen.after()),
+                        listen.calls()));
+        return new Network.Inbound<>() {
+            @Override
+            public Listen.Letter next(long timeoutMillis) {
+                if (!setback.apply(listen).equals(from)) {
+                    throw new TercetException(ErrorCode.NOT_READY, "the stream has broken");
+                }
+                return stream.next(timeoutMillis);
+            }
+
+            @Override
+            public void close() {
+                stream.close();
+            }
+        };
     }
 
     Membership at(String node) {
