@@ -52,6 +52,15 @@ An earlier page refused a checksum, because it would keep a trace of an erased n
 
 One wrong guess was that a cut which Kafka does report can be trusted. A unit test with a returning replica showed that the cut may be the end of an *earlier* epoch, and then lies after the point where the logs part. Another showed the same for a restored broker that has restarted since.
 
+## What a second tester found in the first version
+
+| Find | Mend |
+|---|---|
+| An old source that was killed after the finalizing had a commit behind its offset, so a new one with another name read all since then again. Seen on real processes | The commit vouches for the nearest offset that is at least as far |
+| A leader that is cut off from the controller goes on answering with its old epoch, which passed for a restored broker. Found by reading | The source stops only if it also cannot fetch its last message for a minute |
+| `calls` and `calls.sms` passed for each other's mirrors. Found by reading | An opening names its Kafka cluster. Two sites' own clusters with topics of one name still cannot be told from mirrors, and the source keeps to the side that undoes no erasure |
+| The repeat of a hub's erasure booked its work a second time. Found by reading | It takes the first one's steps, whose edges have mostly left by then |
+
 ## What it cost
 
 The aim was a smaller source, and that failed. Its classes grew from about 2,100 lines to 3,100, most of it for the trail and the copy of the list.

@@ -153,9 +153,10 @@ final class Assignment {
         FutureTask<Answer> answer = new FutureTask<>(() -> {
             Map<String, Offsets> byTopic = new HashMap<>();
             ids.forEach((name, id) -> byTopic.put(name, destination.offsetsIn(id)));
-            Openings openings = isPlacing ? new Openings(destination.offsetsIn(Openings.TOPIC)) : null;
+            String kafkaId = logs.clusterId();
+            Openings openings = isPlacing ? new Openings(destination.offsetsIn(Openings.TOPIC), kafkaId) : null;
             // These come last, so that they are no older than any offset.
-            return new Answer(byTopic, openings, logs.extents(all), logs.clusterId());
+            return new Answer(byTopic, openings, logs.extents(all), kafkaId);
         });
         Map<Partition, Before> before = new HashMap<>();
         placed.values().forEach(one -> before.put(one, new Before(one.stored(), one.fetcher.leaderEpoch())));
@@ -181,13 +182,19 @@ final class Assignment {
 
     private void follow(Answer answer, Map<Partition, Before> before) {
         reader.weigh(answer.extents);
+        Set<TopicPartition> paused = consumer.paused();
         answer.byTopic.forEach((topic, offsets) -> {
             writer = new Commit.Writer(offsets.site(), answer.kafkaId, Objects.requireNonNull(offsets.asker()));
             lanes = offsets.lanes();
             Starts starts = new Starts(topics.of(topic), group, offsets, commits.partitionsOf(topic));
             before.forEach((partition, known) -> {
                 if (partition.name.topic().equals(topic)) {
-                    compare(partition, known, starts, answer.extents.get(partition.name));
+                    compare(
+                            partition,
+                            known,
+                            starts,
+                            answer.extents.get(partition.name),
+                            paused.contains(partition.name));
                 }
             });
             Openings openings = answer.openings;
@@ -199,7 +206,8 @@ final class Assignment {
         });
     }
 
-    private void compare(Partition partition, Before known, Starts starts, Logs.@Nullable Extent log) {
+    private void compare(
+            Partition partition, Before known, Starts starts, Logs.@Nullable Extent log, boolean isPaused) {
         int number = partition.name.partition();
         Optional<Offsets.Entry> stored = starts.stored(number);
         if (!partition.isSending()
@@ -209,7 +217,9 @@ final class Assignment {
             warnOfMove(partition.name);
             placed.remove(partition.name);
         } else if (log != null) {
-            partition.fetcher.requireLeader(log, known.leaderEpoch);
+            // A partition that is paused fetches nothing, whoever leads it.
+            int epoch = isPaused ? 0 : known.leaderEpoch;
+            partition.fetcher.requireLeader(log, epoch, nanos.getAsLong());
             stored.ifPresent(own -> partition.compareWithOthers(starts.reached(number, log, own), own.stamp()));
         }
     }
@@ -241,7 +251,7 @@ final class Assignment {
                 start.opens() ? openings.next(topicId, name.topic()) : null,
                 notes -> new Fetcher(consumer, logs, name, start.place(), notes, now),
                 now);
-        partition.fetcher.requireLeader(log, partition.fetcher.leaderEpoch());
+        partition.fetcher.requireLeader(log, partition.fetcher.leaderEpoch(), now);
         placed.put(name, partition);
     }
 

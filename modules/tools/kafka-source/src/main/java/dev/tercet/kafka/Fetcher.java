@@ -33,6 +33,9 @@ final class Fetcher {
     /** No broker is stopped, put back and started in less. */
     private static final Duration SILENCE = Duration.ofSeconds(3);
 
+    /** A consumer that can find a leader which is late enough has fetched from it by then. */
+    private static final Duration FALLEN_FOR = Duration.ofMinutes(1);
+
     /** Among so many offsets there is usually a message, beside the markers of transactions. */
     private static final long LOOK_BACK = 8;
 
@@ -63,6 +66,9 @@ final class Fetcher {
     private int leaderEpoch;
     private long heardNanos;
 
+    /** When the leader's epoch was first seen to have fallen, unless something has been fetched since. */
+    private @Nullable Long fallenNanos;
+
     /** The epoch of the next message, once that has made it fetch the last again. A slow broker must get past that. */
     private @Nullable Integer askedFor;
 
@@ -83,13 +89,25 @@ final class Fetcher {
     }
 
     /**
-     * Fails with HISTORY_GONE if the leader's epoch has fallen. The consumer would wait for ever for one that is as late.
+     * Fails with HISTORY_GONE if the leader's epoch has fallen, and nothing can be fetched. The consumer would wait for
+     * ever for one that is as late. The epoch alone proves nothing, since a leader that is cut off goes on answering.
      *
      * @param known {@link #leaderEpoch()} from before the brokers were asked
      */
-    void requireLeader(Logs.Extent extent, int known) {
-        if (extent.leaderEpoch() >= 0 && extent.leaderEpoch() < known) {
-            throw wentBack("its leader's epoch has fallen from " + known + " to " + extent.leaderEpoch());
+    void requireLeader(Logs.Extent extent, int known, long nanos) {
+        if (extent.leaderEpoch() < 0
+                || extent.leaderEpoch() >= known
+                || trail.epoch().isEmpty()) {
+            fallenNanos = null;
+        } else if (fallenNanos == null) {
+            fallenNanos = nanos;
+            if (awaited == Awaited.NOTHING) {
+                seek(extent.start());
+            }
+        } else if (nanos - fallenNanos >= FALLEN_FOR.toNanos()) {
+            throw wentBack(
+                    "its leader's epoch has fallen from " + known + " to " + extent.leaderEpoch()
+                            + ", unless a broker that is cut off from the others has answered, in which case a restart will do");
         }
         leaderEpoch = Math.max(leaderEpoch, extent.leaderEpoch());
     }
@@ -109,6 +127,7 @@ final class Fetcher {
         boolean mayBeAnother = nanos - heardNanos >= SILENCE.toNanos()
                 || epoch != trail.epoch().orElse(0);
         heardNanos = nanos;
+        fallenNanos = null;
         if (awaited == Awaited.NOTHING && mayBeAnother && trail.last() != null && !Objects.equals(askedFor, epoch)) {
             askedFor = epoch;
             seek(0);

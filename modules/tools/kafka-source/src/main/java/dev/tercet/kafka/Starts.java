@@ -82,10 +82,11 @@ final class Starts {
         Commit.Advice advice =
                 commit instanceof Commit.Advice any && any.topicId().equals(topicId) ? any : null;
         boolean isFromMirror = commit instanceof Commit.Advice && advice == null;
+        String vouchedFor = advice == null ? null : ownerIn(advice, partition);
         Known own = commit instanceof Commit.ByHand
                 ? null
                 : in(partition)
-                        .filter(one -> isOwn(one, advice))
+                        .filter(one -> isOwn(one, vouchedFor))
                         .max(Comparator.comparingLong(one -> one.entry.stamp()))
                         .orElse(null);
         Place place = own != null ? own.place : Place.at(offsetOf(commit, advice, logStart), firstPartitions);
@@ -107,14 +108,23 @@ final class Starts {
                 isUnknown || isFromMirror || commit instanceof Commit.ByHand || mirrorStamp > lastStamp);
     }
 
-    /** A commit of a source of format 11 names no token, but the offset that it has copied is just as far. */
-    private boolean isOwn(Known known, Commit.@Nullable Advice advice) {
+    /** A commit of a source of format 11 names no token. It is a copy of the nearest offset that is at least as far. */
+    private @Nullable String ownerIn(Commit.Advice advice, int partition) {
+        return advice.writer().token() != null
+                ? advice.writer().token()
+                : in(partition)
+                        .filter(one -> one.entry.group().equals(group)
+                                && one.entry.site().equals(advice.writer().site()))
+                        .filter(one -> one.place.read() >= advice.offset().offset())
+                        .min(Comparator.comparingLong(one -> one.place.read()))
+                        .map(one -> one.entry.owner())
+                        .orElse(null);
+    }
+
+    private boolean isOwn(Known known, @Nullable String vouchedFor) {
         String owner = known.entry.owner();
-        boolean isVouchedFor = advice != null
-                && (advice.writer().token() == null
-                        ? advice.offset().offset() == known.place.read()
-                        : advice.writer().token().equals(owner));
-        return known.entry.group().equals(group) && (owner == null || owner.equals(offsets.asker()) || isVouchedFor);
+        return known.entry.group().equals(group)
+                && (owner == null || owner.equals(offsets.asker()) || owner.equals(vouchedFor));
     }
 
     private static OffsetAndMetadata offsetOf(

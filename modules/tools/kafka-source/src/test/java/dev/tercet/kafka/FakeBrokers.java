@@ -41,6 +41,9 @@ final class FakeBrokers implements Logs {
     long start;
     boolean isCompacted;
 
+    /** That of a deposed leader which answers the admin client, or -1. */
+    volatile int staleEpoch = -1;
+
     /** Offsets of the first partition whose messages no consumer gets. */
     final Set<Long> hidden = new HashSet<>();
 
@@ -93,7 +96,7 @@ final class FakeBrokers implements Logs {
         return asked.stream()
                 .collect(Collectors.toMap(
                         name -> name,
-                        name -> new Extent(start, log(name.partition()).size(), epoch)));
+                        name -> new Extent(start, log(name.partition()).size(), staleEpoch < 0 ? epoch : staleEpoch)));
     }
 
     List<ConsumerRecord<byte[], byte[]>> replica() {
@@ -165,8 +168,11 @@ final class FakeBrokers implements Logs {
         @Override
         public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
             Set<TopicPartition> paused = paused();
-            List<TopicPartition> active =
-                    assignment().stream().filter(name -> !paused.contains(name)).toList();
+            List<TopicPartition> active = assignment().stream()
+                    .filter(name -> !paused.contains(name))
+                    // A consumer waits for a leader that is no older than its position.
+                    .filter(name -> positions.get(name).leaderEpoch().orElse(0) <= epoch)
+                    .toList();
             active.forEach(this::validate);
             Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> messages = new HashMap<>();
             Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>();

@@ -537,4 +537,37 @@ class ReplayTest extends Rig {
         startAndRunTo(4);
         assertThat(cluster.saved).contains("8,10", "8,11", "8,12", "8,13");
     }
+
+    /** The old source ran on after the finalizing, and was killed before it had committed its last batch. */
+    @Test
+    void theOffsetThatASourceOfFormat11HasMovedUnderAnotherNameIsFollowedToo() {
+        String topic = brokers.topicId.orElseThrow().toString();
+        cluster.offsets.clear();
+        for (Offsets.Entry entry : List.of(
+                new Offsets.Entry(site, group, 0, "1:1:0:1:0:1", 1, null),
+                new Offsets.Entry(site, group, 0, "3:1:0:3:0:1", 2, "old"))) {
+            cluster.offsets.put(new FakeCluster.Key(topic, group, 0, site, entry.owner()), entry);
+        }
+        setCommit(new OffsetAndMetadata(2, "tercet cluster production; site oslo; topic " + topic));
+        assertNothingIsRepeated();
+    }
+
+    @Test
+    void aDeposedLeaderThatStillAnswersForTheOffsetsStopsNothing() {
+        brokers.staleEpoch = 0;
+        assertNothingIsRepeated();
+        runFor(100);
+        publish("5,6");
+        runTo(5);
+    }
+
+    @Test
+    void aTopicBesideThisOneIsNoMirrorWhateverItsName() {
+        Offsets.Advance opening = new Openings(
+                        cluster.at(site, token, false).offsetsIn(Openings.TOPIC), brokers.clusterId)
+                .next("another id", "calls.sms");
+        cluster.at(site, token, false)
+                .save(new Offsets.Head(opening, List.of()), new Edges(0), () -> Long.MAX_VALUE, _ -> {});
+        assertNothingIsRepeated();
+    }
 }
