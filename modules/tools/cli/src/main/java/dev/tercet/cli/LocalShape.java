@@ -17,7 +17,10 @@ final class LocalShape {
             description = "Sites and links; nodes may be left out. Default: the five reference sites.")
     private @Nullable Path topology;
 
-    @Option(names = "--nodes-per-site", paramLabel = "N", description = "Default: 2.")
+    @Option(
+            names = "--nodes-per-site",
+            paramLabel = "N",
+            description = "Default: 2, but 1 in a demo on a small machine.")
     private int nodesPerSite;
 
     @Option(
