@@ -441,6 +441,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A replay crawled once many numbers were erased, and needed an operator](replay-crawled-past-the-erasures.md)
 - [A topic that was 95% good stopped the Kafka source at every start](keyed-topic-stopped-the-source.md)
 - [The feed of changes never recovered if its topic took long to read](feed-never-recovered-on-a-large-topic.md)
+- [The Kafka source knows a mirror only by its commit or its name](mirrors-are-known-by-their-names.md) (**open**)
 - [Narrow links stopped the Kafka source](narrow-links-stopped-the-kafka-source.md)
 - [The Python client took national numbers in an array](national-number-in-an-array.md)
 - [A national number was saved as somebody else's](national-number-saved-as-another.md)

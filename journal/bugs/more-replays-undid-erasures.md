@@ -16,4 +16,4 @@ An erased number came back, without a warning, in each of these cases. Testers f
 
 **Cost.** An erasure during a replay takes up to 7 s longer, and is in the list twice. Every erasure reads one more document from the registry.
 
-**Not covered.** A mirror under an unrelated name, if the group's commit does not come from it. An erasure within 20 s after another group has overtaken a running source. Records that a client sends again by itself, with a new stamp.
+**Not covered.** [A mirror under an unrelated name](mirrors-are-known-by-their-names.md), if the group's commit does not come from it. An erasure within 20 s after another group has overtaken a running source. Records that a client sends again by itself, with a new stamp.

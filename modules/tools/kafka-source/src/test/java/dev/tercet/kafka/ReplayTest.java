@@ -3,6 +3,7 @@ package dev.tercet.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Offsets;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import java.util.List;
@@ -569,5 +570,30 @@ class ReplayTest extends Rig {
         cluster.at(site, token, false)
                 .save(new Offsets.Head(opening, List.of()), new Edges(0), () -> Long.MAX_VALUE, _ -> {});
         assertNothingIsRepeated();
+    }
+
+    @Test
+    @KnownBug(page = "mirrors-are-known-by-their-names", failsWith = "the later call")
+    void norIsAnotherSitesOwnTopicOfTheSameName() {
+        Destination madrid = cluster.at("madrid", token, false);
+        Offsets.Advance opening =
+                new Openings(madrid.offsetsIn(Openings.TOPIC), "madrid's").next("another id", "calls");
+        madrid.save(new Offsets.Head(opening, List.of()), new Edges(0), () -> Long.MAX_VALUE, _ -> {});
+        startAndRunTo(4);
+        assertThat(cluster.saved).as("the later call").contains("7,9");
+    }
+
+    @Test
+    @KnownBug(page = "mirrors-are-known-by-their-names", failsWith = "the erased call")
+    void aMirrorUnderAnUnrelatedNameUndoesNoErasure() {
+        runTo(4);
+        publish("8,1");
+        Destination atMirror = cluster.at(site, token, false);
+        Offsets.Advance opening =
+                new Openings(atMirror.offsetsIn(Openings.TOPIC), "mirror").next("another id", "spare");
+        atMirror.save(new Offsets.Head(opening, List.of()), Edges.wrap(8, 1), () -> Long.MAX_VALUE, _ -> {});
+        cluster.erase(8);
+        startAndRunTo(5);
+        assertThat(cluster.saved).as("the erased call").doesNotContain("8,1");
     }
 }
