@@ -4,6 +4,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Lanes, their logs and receipts
 
+- [A node halted after a pause, since every site seemed to be away](pause-made-every-site-away.md)
 - [A handover leaves batches without a producer in doubt](handover-leaves-batches-in-doubt.md)
 - [After a loss of power, a lane waits for a machine that held only its spare](absent-spare-stops-a-lane.md) (**open**)
 - [Accepting a lane's loss halted the nodes, or did nothing](accepted-loss-halted-nodes.md)

@@ -54,6 +54,7 @@ final class Assignment {
      * @param mayRebalance whether T is fresh enough for a lane's short pause to do no harm
      */
     List<LaneId> wanted(boolean mayTakeOver, boolean mayRebalance) {
+        // The clock is read only once, since the process may be paused at any moment.
         long now = scheduler.monotonicMillis();
         // A site that was cut off hears from the others one by one. Its own absence must not count as theirs.
         boolean canJudge = peers.isSettled() && reachesMajority();
@@ -77,7 +78,7 @@ final class Assignment {
                     loads.stream().filter(load -> load.node.equals(leader)).findFirst();
             if (here.isPresent()) {
                 here.get().lanes.add(id);
-            } else if (hostSite(id) == state.site()
+            } else if (hostSite(id, now) == state.site()
                     && (leader == null || (id.site() == state.site() && !isHere(leader)))
                     && !hasRelayedLeader(id)) {
                 leaderless.add(id);
@@ -180,14 +181,14 @@ final class Assignment {
      * The lanes of a site that is retired or away go to its best partner that is not, which is likely to have their second copies.
      * They then seal empty epochs, so the other sites can keep counting, and have nothing to catch up on at its return.
      */
-    private int hostSite(LaneId id) {
+    private int hostSite(LaneId id, long now) {
         ClusterRecord record = state.record();
         return Stream.of(
                         List.of(id.site()),
                         record.layout().plan().partners().get(id.site()),
                         sites().boxed().toList())
                 .flatMap(List::stream)
-                .filter(site -> !record.isRetired(site) && !isAway(site))
+                .filter(site -> !record.isRetired(site) && !isAway(site, now))
                 .findFirst()
                 .orElseThrow();
     }
@@ -196,11 +197,10 @@ final class Assignment {
      * A site that has never been up is not away. Nor does a minority take others to be away: its takeovers would succeed
      * only when the links return, and then do harm.
      */
-    private boolean isAway(int site) {
+    private boolean isAway(int site, long now) {
         return !isNewCluster()
                 && reachesMajority()
-                && scheduler.monotonicMillis() - heardMillisBySite.getOrDefault(site, startedMillis)
-                        > tuning.siteAwayMillis;
+                && now - heardMillisBySite.getOrDefault(site, startedMillis) > tuning.siteAwayMillis;
     }
 
     private boolean reachesMajority() {
