@@ -33,9 +33,10 @@ We had guessed that reading the hub's whole row in each step mattered. It was no
 
 Rows are sorted, and can be read only from a number on. We first began the samples at random numbers of the graph, but in a graph that is mostly one hub those all lay outside its row. Now the places are extrapolated from the gaps between the row's first contacts.
 
-One erasure gets 100 ms of each half second. At half the cluster's capacity, the price may thus be too low by a factor of 2.5. It may run a second ahead, so that a number with some thousand contacts still leaves in one step.
+One erasure gets 100 ms of each half second. At half the cluster's capacity, the price may thus be too low by a factor of 2.5. It may run ten steps ahead of its share, so that a number with some thousand contacts still leaves in one step.
+That was at first a second of work, whatever the share. A tester saw that a finished erasure could then keep its booking for 20 s, which is longer than `tercet erase --file` tries its next one.
 
-`ErasureBookings` keeps the erasures that are under way in the registry. Together they get less than two shares, and each new one gets half of what is left. So the second takes twice as long and the third four times, and a fourth is refused unless it is small.
+`ErasureBookings` keeps the erasures that are under way in the registry. Together they get less than two shares, and each new one gets half of what is left. So the second takes twice as long and the third four times, and a fourth is refused unless it is small. An erasure that is made again because of a Kafka replay keeps its steps and needs no booking, since each step finds its edges gone.
 
 ## What is left
 

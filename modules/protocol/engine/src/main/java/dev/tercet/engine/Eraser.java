@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import java.util.function.Supplier;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
 import dev.tercet.cluster.Peers;
@@ -25,7 +26,7 @@ record Eraser(
         ErasureList list,
         ReplayLease replays,
         Settings settings) {
-    private record Listed(Privacy.Receipt receipt, long savedMillis) {}
+    private record Listed(Privacy.Receipt receipt, ErasureSteps.Timetable timetable, long savedMillis) {}
 
     Privacy.Receipt erase(List<Long> given) {
         long takenUpMillis = platform.scheduler().monotonicMillis();
@@ -34,11 +35,11 @@ record Eraser(
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "an erasure takes 1 to " + Privacy.MAX_NUMBERS + " numbers");
         }
-        Listed last = carryOut(numbers, takenUpMillis);
+        Listed last = carryOut(numbers, () -> stepCount.of(numbers), takenUpMillis);
         try {
             for (long through = replays.through(); last.receipt.stamp() < through; ) {
                 replays.awaitEnd(through);
-                last = carryOut(numbers, takenUpMillis);
+                last = carryOut(numbers, last.timetable::repeated, takenUpMillis);
             }
         } catch (TercetException e) {
             throw new TercetException(
@@ -50,12 +51,12 @@ record Eraser(
         return last.receipt;
     }
 
-    private Listed carryOut(List<Long> numbers, long takenUpMillis) {
+    private Listed carryOut(List<Long> numbers, Supplier<ErasureSteps.Timetable> timing, long takenUpMillis) {
         String salt;
         ErasureSteps.Timetable timetable;
         try {
             salt = list.salt();
-            timetable = stepCount.of(numbers);
+            timetable = timing.get();
         } catch (TercetException e) {
             throw e.code().mayHaveLanded() ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }
@@ -87,6 +88,6 @@ record Eraser(
                     ErrorCode.IN_DOUBT,
                     "the erasure is saved, but may not have reached its list or the alerts yet: " + e.getMessage());
         }
-        return new Listed(new Privacy.Receipt(order.stamp(), steps == 1 ? null : order.done()), savedMillis);
+        return new Listed(new Privacy.Receipt(order.stamp(), steps == 1 ? null : order.done()), timetable, savedMillis);
     }
 }

@@ -27,7 +27,12 @@ record ErasureSteps(
     private static final Logger LOG = LoggerFactory.getLogger(ErasureSteps.class);
 
     /** @param booking null for an erasure that is too small to need one */
-    record Timetable(int steps, @Nullable Booking booking) {}
+    record Timetable(int steps, @Nullable Booking booking) {
+        /** For the same numbers a moment later. With the same steps, each finds its edges gone, and so costs nothing. */
+        Timetable repeated() {
+            return new Timetable(steps, null);
+        }
+    }
 
     Timetable of(List<Long> numbers) {
         ForgettingTuning tuning = platform.tuning().forgetting();
@@ -46,7 +51,7 @@ record ErasureSteps(
         double workMillis = price.millis(subscribers, epoch);
         Booking booking = workMillis <= tuning.unbookedErasureMillis ? null : book(workMillis, tallied);
         if (booking != null) {
-            steps = Math.max(steps, (long) Math.ceil((workMillis - tuning.erasureBurstMillis) / booking.stepMillis()));
+            steps = Math.max(steps, (long) Math.ceil(workMillis / booking.stepMillis()) - tuning.erasureBurstSteps);
         }
         return new Timetable(Math.clamp(steps, 1, Erasure.MAX_STEPS), booking);
     }

@@ -92,6 +92,55 @@ class ErasurePriceTest {
         assertThat(edges()).isZero();
     }
 
+    @Test
+    void aListThatWaitsForEachOrderGetsInSoonBesideTwoHubs() {
+        startWithSlowCounting();
+        for (int hub = 0; hub < 2; hub++) {
+            for (int batch = 0; batch < 30; batch++) {
+                saveStar(HUB + hub, CONTACTS + 100_000L * hub + 500L * batch, 500);
+            }
+        }
+        LongStream.range(2, 6).forEach(other -> saveStar(HUB + other, CONTACTS + 100_000L * other, 1_500));
+        erase("a-1", HUB);
+        erase("a-1", HUB + 1);
+
+        for (long other = 2; other < 6; other++) {
+            long askedMillis = cluster.world.nowMillis();
+            while (!erasesAndWaits(HUB + other)) {
+                cluster.world.runFor(500);
+                assertThat(cluster.world.nowMillis() - askedMillis).as("the time of the refusals").isLessThan(8_000);
+            }
+        }
+    }
+
+    @Test
+    void anErasureThatAReplayRepeatsIsNeitherSlowedNorRefused() {
+        startWithSlowCounting();
+        for (int hub = 0; hub < 2; hub++) {
+            for (int batch = 0; batch < 20; batch++) {
+                saveStar(HUB + hub, CONTACTS + 100_000L * hub + 500L * batch, 500);
+            }
+        }
+        List<Long> lengths = new ArrayList<>();
+        for (int hub = 0; hub < 2; hub++) {
+            cluster.call("a-1", engine -> engine.privacy().renewReplay());
+            Privacy.Receipt receipt = erase("a-1", HUB + hub);
+            lengths.add(receipt.end() - receipt.stamp());
+        }
+
+        assertThat(lengths.getLast()).isBetween(lengths.getFirst(), 3 * lengths.getFirst());
+    }
+
+    private boolean erasesAndWaits(long number) {
+        try {
+            awaitCounted(erase("a-1", number).end());
+            return true;
+        } catch (TercetException refusal) {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.FALLING_BEHIND);
+            return false;
+        }
+    }
+
     /** A node counts about 1,000 edges a second. */
     private void startWithSlowCounting() {
         cluster.world

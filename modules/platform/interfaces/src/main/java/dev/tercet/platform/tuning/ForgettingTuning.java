@@ -8,8 +8,11 @@ public final class ForgettingTuning extends DerivedSection {
     /** So many edges leave in that time if their far ends have no other contacts. No step has more. */
     public final int erasedPerStep = shrink(25_000, 4);
 
-    /** An erasure may run this far ahead of its share, so that an ordinary number leaves at once. */
-    public final long erasureBurstMillis = deadlines.lateMillis / 3;
+    /**
+     * An erasure may run so many steps ahead of its share, so that an ordinary number leaves at once. Its booking outlasts
+     * it by as many, which is less than a client goes on trying.
+     */
+    public final int erasureBurstSteps = 10;
 
     /** One that costs no more than this needs no booking. Its calls to the registry take longer than its work. */
     public final long unbookedErasureMillis = 10;
