@@ -34,7 +34,7 @@ and goes first to the lane that has lately had least ([the bug](bugs/flood-that-
 **While a site is missing, all of this goes by the epoch that the tallies have passed** (`Counted`), since T is frozen on purpose ([the bug](bugs/overload-during-an-outage.md)). Below, T stands for that epoch too.
 
 **The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,
-and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)). Beyond 192 kB, it has none while an append is [much slower than usual](bugs/small-batches-on-a-narrowing-uplink.md).
+and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)). Beyond its share of 192 kB, it has none while an append is [much slower than usual](bugs/small-batches-on-a-narrowing-uplink.md).
 
 A pause and an overload begin alike, so a batch is held for as long as [its deadline](bugs/batches-that-hung.md) allows, about 4.5 s.
 Once one has been refused, those that would not come in within 2 s are refused at once for 5 s, and large ones before they are parsed.

@@ -31,12 +31,22 @@ With the brake alone, T still stood for the whole 48 s at 0.23 Mbit/s. Feeds wen
 
 A site is now *hemmed in* while all its links are slow and some link between other sites is not (`LinkHealth.isHemmedIn`). The second condition rules an overload out, in which any link may look slow. Then:
 
-- Feeds and calls to and from it go directly, and a half-received epoch is finished. Pieces are 4 kB on a slow link.
+- Feeds and calls to and from it go directly, and a half-received epoch is finished. Pieces are 2 kB on a slow link.
 - Its logs wait 12 s before they leave a partner, and no node of it counts as stranded, so neighbours take no lanes from each other.
 - Its lanes hold 2 s of backlog, where the others hold 3.5 s or more. So they are full first.
-- The other sites take a standstill of T for an outage at once. Without that, one of them stayed in `SHEDDING`, and saved 29% of its load, since T never grew 15 s old for long.
+- If the other sites can count all its duties, it fetches nothing while T is late, and for 30 s after. What it fetched filled its links, and held up the acknowledgements of its lanes' feeds. In `NarrowSiteTest` T stood still for good without this, reached 27 s without the 30 s, and reaches 11 to 21 s with them.
+- In that case the other sites take a standstill of T for an outage at once, and go on at a quarter above their usual rates. Without that, one of them stayed in `SHEDDING`, and saved 29% of its load, since T never grew 15 s old for long.
 
 We first let a hemmed-in lane take only a batch every 5 s while T was late. It then saved 2% of its load with its links nearly idle, and `NarrowUplinkTest` found too few batches saved.
+
+The first form had three more faults.
+
+- A site that has just been lost looks hemmed in for a second or two. The others went into `OUTAGE` and on to `CATCHING_UP`, and then did not believe the real outage until T was stale. Five tests of admission caught that. They now wait until it has lasted for 3 s.
+- They also went on when T needed the narrow site to count, and so flooded its links (`AdmissionTest.batchesAreRefusedWhenNoLinkIsWideEnough`).
+- A link counts as slow until its next probe, which may be five minutes after its mending. A tester saw that such a link, beside one that really was narrow, hemmed a site in, so that the wide way round was never tried. A link of a hemmed-in site is now probed as soon as nothing has failed on it for 3 s. In `FeedsTest` the feed was 68 s behind before, and under 10 s now.
+
+Two ideas were dropped. Sending a hemmed-in site's logs back to their first partner costs one more move, and was not shown to gain anything.
+Letting a lane stop at a quarter of the 192 kB [that it may have on its way](bugs/small-batches-on-a-narrowing-uplink.md) gave 8 s instead of 18 in one pair of runs at 0.53 Mbit/s, but saved too few batches in `NarrowUplinkTest`. The 192 kB are now shared by a site's lanes instead.
 
 ## Where it stands
 

@@ -8,7 +8,7 @@ Singapore's links fell to a quarter of what the busiest carried. It then acknowl
 
 **Fix.** Tunnels keep the queue short, and nothing looks for a way round a site that has none. [The design](../narrow-sites.md) has the options and the figures.
 
-**Test.** `BrakeTest`, `SlowSiteTest.aSiteThatSendsTenTimesWhatItsLinksCarryIsTheOnlyOneToSlowDown`, and `NarrowUplinkTest.onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow`.
+**Test.** `BrakeTest`, `NarrowSiteTest`, and `NarrowUplinkTest.onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow`.
 
 **Still open.** T can pass 15 s once, [just after the links have narrowed](uplink-that-all-but-closes.md).
 

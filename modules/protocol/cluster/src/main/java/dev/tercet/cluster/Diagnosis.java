@@ -55,7 +55,6 @@ public final class Diagnosis {
         return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis)
                         || hasLeaderlessLane()
                         || waitsForAnotherSitesLane()
-                        || isAnotherSiteHemmedIn()
                 ? Kind.ROLE
                 : Kind.SLOW;
     }
@@ -100,10 +99,16 @@ public final class Diagnosis {
                 && IntStream.range(0, state.record().sites()).anyMatch(site -> sealedMillis(site) < awaitedMillis);
     }
 
-    /** See {@link LinkHealth#isHemmedIn}. */
+    /** See {@link #isHemmedInAndDispensable}. While T needs such a site to count, the others must send it less. */
     public boolean isAnotherSiteHemmedIn() {
         return !links.isHemmedIn(state.site())
-                && IntStream.range(0, state.record().sites()).anyMatch(links::isHemmedIn);
+                && IntStream.range(0, state.record().sites()).anyMatch(this::isHemmedInAndDispensable);
+    }
+
+    /** Whether the site is {@linkplain LinkHealth#isHemmedIn behind narrow links}, and T needs only its lanes. */
+    public boolean isHemmedInAndDispensable(int site) {
+        long recent = state.progress().watermark() - state.record().epochs(tuning.deadlines().freshMillis);
+        return links.isHemmedIn(site) && new Frontier(state, peers).canDoWithout(site, Math.max(1, recent));
     }
 
     /** The stamp through which all lanes of the site are sealed. */

@@ -121,6 +121,17 @@ public record Frontier(ClusterState state, Peers peers) {
                 .reduce(finished(lateMillis), Math::min);
     }
 
+    /** Whether every part has a graph and a tally at some other site that have reached this epoch. */
+    boolean canDoWithout(int site, long epoch) {
+        return state.record().layout().allParts().stream().allMatch(part -> {
+            long[] graphs = bySite(
+                    peers.graphs(part), graph -> graph.state() == GraphReport.State.LOADING ? 0 : graph.applied());
+            long[] tallies = bySite(peers.tallies(part), TallyReport::applied);
+            return IntStream.range(0, graphs.length)
+                    .anyMatch(other -> other != site && Math.min(graphs[other], tallies[other]) >= epoch);
+        });
+    }
+
     /** The furthest replica at each site. */
     private <T> long[] bySite(List<From<T>> replicas, ToLongFunction<T> epoch) {
         long[] bySite = new long[state.record().sites()];

@@ -253,6 +253,7 @@ public final class LinkHealth {
                     platform,
                     topology().siteName(next),
                     () -> isUpAtBothEnds(state.site(), next),
+                    () -> isHemmedIn(state.site()) || isHemmedIn(next),
                     () -> probe.passes(next)));
         }
         return links.get(site);

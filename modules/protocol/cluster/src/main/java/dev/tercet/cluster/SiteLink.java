@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * either   to HEALTHY  when, after a backoff, a probe shows that the link could carry the traffic
  * </pre>
  *
- * Real traffic never serves as the probe, so a link that stays starved delays T only once.
+ * Real traffic never serves as the probe, so a link that stays starved delays T only once. While all links of either end
+ * count as slow, no way round is tried, so a verdict that may be out of date is checked without waiting for the backoff.
  */
 final class SiteLink {
     enum State {
@@ -32,17 +33,23 @@ final class SiteLink {
     private final Platform platform;
     private final String site;
     private final BooleanSupplier isUp;
+    private final BooleanSupplier isNeeded;
     private final BooleanSupplier probe;
     private final Backoff backoff;
     private State state = State.HEALTHY;
     private String failedNode = "";
     private long failedAtMillis;
+    private long earlyProbeMillis = Long.MIN_VALUE;
 
-    /** @param probe takes a few seconds, and says whether the link is wide enough */
-    SiteLink(Platform platform, String site, BooleanSupplier isUp, BooleanSupplier probe) {
+    /**
+     * @param isNeeded whether either end has only slow links
+     * @param probe takes a few seconds, and says whether the link is wide enough
+     */
+    SiteLink(Platform platform, String site, BooleanSupplier isUp, BooleanSupplier isNeeded, BooleanSupplier probe) {
         this.platform = platform;
         this.site = site;
         this.isUp = isUp;
+        this.isNeeded = isNeeded;
         this.probe = probe;
         this.backoff = newBackoff(platform);
     }
@@ -88,10 +95,22 @@ final class SiteLink {
         state = next;
     }
 
+    /** A link on which traffic keeps failing needs no probe, and has no room for one. */
+    private boolean takesEarlyProbe() {
+        long nowMillis = platform.scheduler().monotonicMillis();
+        boolean isDue = nowMillis >= earlyProbeMillis
+                && nowMillis - failedAtMillis >= platform.tuning().deadlines().lateMillis
+                && isNeeded.getAsBoolean();
+        if (isDue) {
+            earlyProbeMillis = nowMillis + platform.tuning().links().firstBackoffMillis;
+        }
+        return isDue;
+    }
+
     /** A link that is down is not probed, so that an outage does not lengthen the backoff. */
     private void probeUntilHealthy() {
         while (true) {
-            while (backoff.isWaiting() || !isUp.getAsBoolean()) {
+            while (!isUp.getAsBoolean() || (backoff.isWaiting() && !takesEarlyProbe())) {
                 platform.scheduler().sleep(platform.tuning().links().pingMillis);
             }
             if (probe.getAsBoolean()) {

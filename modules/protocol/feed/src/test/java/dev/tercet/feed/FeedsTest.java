@@ -111,6 +111,20 @@ class FeedsTest {
     }
 
     @Test
+    void aStarvedLinkIsGoneRoundAlsoIfTheOtherIsStillRememberedAsSlow() {
+        world.starveLink(0, 1, 0.8);
+        world.runFor(10_000);
+        world.heal();
+        world.starveLink(0, 2, 0.8);
+        world.runFor(160_000);
+        world.heal();
+
+        world.starveLink(0, 1, 0.4);
+
+        assertThat(worstLagEpochs(90_000)).isLessThan(100);
+    }
+
+    @Test
     void eitherNodeCanBeTheGateway() {
         for (String paused : List.of("b-1", "b-2")) {
             world.machine(paused).pause();

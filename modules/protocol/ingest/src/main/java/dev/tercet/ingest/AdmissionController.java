@@ -188,7 +188,8 @@ final class AdmissionController {
         if (isCapacity) {
             return usualPerS / Math.pow(2, halvings);
         }
-        if (countsOn && !isSiteMissing) {
+        // Beside a site with narrow links, T still moves, and can stay fresh only if no flood gets in.
+        if ((countsOn || (isAnotherSiteHemmedIn && lagMillis < staleMillis)) && !isSiteMissing) {
             return 1.25 * usualPerS / Math.pow(2, halvings);
         }
         boolean uncapped = state == State.OUTAGE && lagMillis < staleMillis;

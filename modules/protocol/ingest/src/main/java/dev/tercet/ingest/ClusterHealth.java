@@ -56,6 +56,7 @@ final class ClusterHealth {
     private long nodeLostUntilMillis = Long.MIN_VALUE;
     private long savingUntilMillis = Long.MIN_VALUE;
     private long nothingMissingMillis;
+    private long noneHemmedInMillis;
     private boolean isHemmedIn;
     private LongSupplier roomBytes = () -> 0;
 
@@ -72,6 +73,7 @@ final class ClusterHealth {
         counted = new Counted(platform, state, peers);
         advance = new Advance(platform, state);
         nothingMissingMillis = scheduler.monotonicMillis();
+        noneHemmedInMillis = nothingMissingMillis;
         throughput = new Throughput(tuning.periodMillis, nothingMissingMillis);
         epochBudget = findEpochBudget();
     }
@@ -108,7 +110,8 @@ final class ClusterHealth {
         advance.observe(lagMillis(), throughput.held(), reports);
         epochBudget = findEpochBudget();
         isHemmedIn = links.isHemmedIn(state.site());
-        controller.setAnotherSiteHemmedIn(diagnosis.isAnotherSiteHemmedIn());
+        noneHemmedInMillis = diagnosis.isAnotherSiteHemmedIn() ? noneHemmedInMillis : nowMillis;
+        controller.setAnotherSiteHemmedIn(isAnotherSiteHemmedIn(nowMillis));
         controller.observe(lagMillis() - counted.aheadMillis(), stall(reports, nowMillis));
         controller.setCountsOn(counted.isPastFrozenT());
         controller.setSitesLeft(sitesLeft());
@@ -208,6 +211,11 @@ final class ClusterHealth {
                 .anyMatch(site -> site != state.site() && links.isLinkUp(state.site(), site));
     }
 
+    /** The links of a site that has just been lost look slow too, until they count as down. */
+    private boolean isAnotherSiteHemmedIn(long nowMillis) {
+        return nowMillis - noneHemmedInMillis >= lateMillis;
+    }
+
     private double sitesLeft() {
         long awaited = IntStream.range(0, state.record().sites())
                 .filter(state.record()::isAwaited)
@@ -248,7 +256,7 @@ final class ClusterHealth {
         }
         lastLive = live;
         Diagnosis.Kind kind = diagnosis.kind();
-        if (kind == Diagnosis.Kind.SLOW) {
+        if (kind == Diagnosis.Kind.SLOW && !isAnotherSiteHemmedIn(nowMillis)) {
             nothingMissingMillis = nowMillis;
         }
         if (counted.stillMillis() < tuning.stalledMillis) {

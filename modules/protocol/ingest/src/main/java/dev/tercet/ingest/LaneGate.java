@@ -107,7 +107,7 @@ final class LaneGate {
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
 
-        safeBytes = platform.tuning().ingest().safeUplinkBytes;
+        safeBytes = platform.tuning().ingest().safeUplinkBytes / settings.lanesPerSite();
         windowBytes = tuning.minWindowBytes;
     }
 

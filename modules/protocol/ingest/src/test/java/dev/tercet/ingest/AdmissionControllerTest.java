@@ -46,6 +46,17 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void aStandstillBesideASiteWithNarrowLinksIsBelievedAtOnceButLetsNoFloodIn() {
+        controller.noteRefusal();
+        assertThat(after(1, 5_000, Stall.ROLE)).isEqualTo(State.SHEDDING);
+
+        controller.setAnotherSiteHemmedIn(true);
+
+        assertThat(after(1, 6_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
+        assertThat(controller.allowancePerS(1_000, 400_000, false)).isEqualTo(1_250);
+    }
+
+    @Test
     void anOutageBeginsWithWhatTheRemainingSitesHadToSpare() {
         assertThat(after(5, 5_000, Stall.SITE)).isEqualTo(State.OUTAGE);
         controller.setSitesLeft(0.8);

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The links of site c still carry its gossip, but not what its lanes write. */
+/** The links of site c still carry its gossip, but nothing that its lanes write. */
 class SlowSiteTest {
     private final Cluster cluster = new Cluster(1, Topologies.of(3, 1));
     private final Senders healthy = new Senders(cluster, 1_000, 1);
@@ -34,31 +34,6 @@ class SlowSiteTest {
         assertThat(List.of(healthy.saved("a-1"), healthy.saved("b-1"))).allMatch(saved -> saved > 1_150);
         cluster.world.heal();
         cluster.awaitFresh();
-    }
-
-    @Test
-    void aSiteThatSendsTenTimesWhatItsLinksCarryIsTheOnlyOneToSlowDown() {
-        Senders narrow = new Senders(cluster, 2_000, 2_000, 1_000_000);
-        cluster.world.scope().spawn("producer", () -> {
-            while (true) {
-                narrow.send("c-1");
-                cluster.world.scheduler().sleep(40);
-            }
-        });
-        healthy.offer(20, "a-1", 10, "b-1", 10);
-        cluster.world.starveLink(2, 0, 0.3);
-        cluster.world.starveLink(2, 1, 0.3);
-        healthy.offer(60, "a-1", 10, "b-1", 10);
-
-        cluster.worstLagMillis = 0;
-        int before = narrow.saved("c-1");
-        healthy.offer(120, "a-1", 10, "b-1", 10);
-
-        assertThat(healthy.refused()).as("the refusals at the other sites").isZero();
-        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(15_000);
-        assertThat(narrow.saved("c-1") - before)
-                .as("the batches of the narrow site")
-                .isGreaterThan(60);
     }
 
     @Test

@@ -41,6 +41,9 @@ public final class FeedTuning extends DerivedSection {
     /** The spells double up to this, since each change of route wastes what was in flight. */
     public final long maxThroughputMillis = 4 * throughputMillis;
 
+    /** A site behind narrow links fetches again only when T has not been late for this long, since that may make it late. */
+    public final long spareLinksMillis = 2 * deadlines.freshMillis;
+
     /** How long a reader avoids a node that fell silent or stalled. By then gossip knows whether it is down. */
     public final long avoidSilentNodeMillis = deadlines.nodeSilenceMillis + 500;
 
@@ -75,7 +78,7 @@ public final class FeedTuning extends DerivedSection {
     public final int pieceBytes = shrink(32 << 10, 200);
 
     /** The same on a link that is known to be slow, where a dozen feeds may share a tenth of a megabit. */
-    public final int slowLinkPieceBytes = pieceBytes / 8;
+    public final int slowLinkPieceBytes = pieceBytes / 16;
 
     /** What a merge buffers of each feed: one chunk to work on and one on its way. A gateway buffers twice that. */
     public final long readAheadBytes = 2L * chunkBytes;

@@ -74,7 +74,7 @@ public final class IngestTuning extends DerivedSection {
     /** Every link is taken to carry this much, which is 0.5 Mbit/s, so that small batches need no measurement. */
     public final long leastUplinkBytesPerS = 64 << 10;
 
-    /** So a lane may have this much on its way, whatever becomes of the link. */
+    /** So the lanes of a site may together have this much on their way, whatever becomes of the link. */
     public final long safeUplinkBytes = leastUplinkBytesPerS * carryMillis / 1_000;
 
     /** While an operator accepts a loss, no node leads that lane for at most this long. It takes a dozen round trips. */

@@ -22,8 +22,11 @@ import org.slf4j.LoggerFactory;
 final class Tunnel {
     static final long TICK_MILLIS = 20;
 
-    /** Gossip, small calls and a lane's entries may always have this much in flight, and streams get what is left. */
-    private static final int LEAST_URGENT_BYTES = 8 * Brake.PACKET_BYTES;
+    /** A lane's entries may always have this much in flight, and streams get what is left. */
+    private static final int LEAST_LEDGER_BYTES = 8 * Brake.PACKET_BYTES;
+
+    /** Small calls get more, since a link counts as down if gossip waits for long. */
+    private static final int LEAST_CALL_BYTES = 2 * LEAST_LEDGER_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(Tunnel.class);
 
@@ -49,7 +52,7 @@ final class Tunnel {
         this.program = program;
         this.onData = onData;
         this.sender = new Sender(this::write, onResend, link, nowMillis());
-        sender.brake.setLeastBytes(LEAST_URGENT_BYTES);
+        sender.brake.setLeastBytes(program instanceof Pipe ? LEAST_CALL_BYTES : LEAST_LEDGER_BYTES);
         if (program instanceof Pipe pipe) {
             pipe.whenBulk(() -> sender.brake.setLeastBytes(0));
         }
