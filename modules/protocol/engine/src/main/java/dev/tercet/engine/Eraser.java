@@ -1,6 +1,5 @@
 package dev.tercet.engine;
 
-import java.util.function.Supplier;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
 import dev.tercet.cluster.Peers;
@@ -11,6 +10,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Carries out an operator's erasure: in a lane, which reaches the graphs and tallies, in the alerts, and in the list.

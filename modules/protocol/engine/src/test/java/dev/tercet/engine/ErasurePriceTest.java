@@ -108,7 +108,9 @@ class ErasurePriceTest {
             long askedMillis = cluster.world.nowMillis();
             while (!erasesAndWaits(HUB + other)) {
                 cluster.world.runFor(500);
-                assertThat(cluster.world.nowMillis() - askedMillis).as("the time of the refusals").isLessThan(8_000);
+                assertThat(cluster.world.nowMillis() - askedMillis)
+                        .as("the time of the refusals")
+                        .isLessThan(8_000);
             }
         }
     }
