@@ -315,6 +315,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Small rings are missed while the network grows fast](small-rings-amid-growth.md) (**open**)
 - [A short stall raised false alerts by the hundred](stall-emptied-the-sample.md)
 - [A case swallowed the ring among its members](case-swallowed-a-ring.md)
+- [A watched number passed its threshold, and nothing was raised](stamps-out-of-order-hid-a-threshold.md)
 - [One key opened two cases](one-key-opened-two-cases.md)
 - [One analyst's search for neighbours ended two nodes of three](near-filled-the-heap.md)
 - [Status did not say that the search for rings was behind](status-hid-late-scans.md)

@@ -2,7 +2,7 @@
 
 All lanes together stamp no more into an epoch than the smallest heap can count. A lane whose leader changed within an epoch could take twice its share.
 
-**Found by** reading, when [that limit](epoch-without-a-limit.md) was built. It was not seen to end a node. The test shows it in the simulation, with epochs of 2 s.
+**Found by** reading, when [that limit](epoch-without-a-limit.md) was built. It was not seen to end a node. The test shows it in the simulation, with epochs of 2 s, which is twice the longest that a real cluster allows.
 
 **Cause.** What a lane has stamped into the open epoch is counted only in its leader's memory.
 

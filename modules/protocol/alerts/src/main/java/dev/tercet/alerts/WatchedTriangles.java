@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 record WatchedTriangles(long number, List<Triangle> triangles) {
     private static final long HOUR_MILLIS = 3_600_000;
 
+    /** A lane whose stamps are coarse may give a batch an earlier stamp than another lane gave the batch before it. */
+    private static final long DISORDER_MILLIS = 1_000;
+
     private static final String OPENING = "A number on the watch-list closed ";
 
     /** Which links a scan has not seen as they are: those that arrived after a stamp, and those with lowered dates. */
@@ -30,9 +33,10 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
             if (sides.stream().map(Link::ends).anyMatch(lowered::contains)) {
                 return stamp;
             }
-            Link last =
-                    Collections.max(sides, Comparator.comparingLong(Link::stamp).thenComparingInt(Link::date));
-            return Dates.isLive(last.date()) ? last.stamp() : Link.OLD;
+            long last = sides.stream().mapToLong(Link::stamp).max().orElseThrow();
+            boolean isByALiveCall = sides.stream()
+                    .anyMatch(side -> Dates.isLive(side.date()) && side.stamp() >= last - DISORDER_MILLIS);
+            return isByALiveCall ? last : Link.OLD;
         }
     }
 
