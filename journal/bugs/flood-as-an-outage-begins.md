@@ -12,6 +12,9 @@ The lanes divide the surplus evenly, and each may take at least a quarter more t
 
 The first form of this fix could refuse ordinary traffic. When the site was found to be missing, counting seemed to take one step after a pause of 4 s, which halved the usual rate. That step is now left out of the average.
 
+**A second burst.** A lane may use 3 s of its allowance at once. When a failover turned into an outage, its bucket was filled again, so a flood that had begun a moment earlier got two bursts, and T was still 18 s old half a minute after the retirement.
+The test met that when another change shifted its timing, and so did one more seed of six. Only the lane's debt is now forgiven.
+
 **What is left.** A cluster that was nearly idle has shown no speed, so [it can still take too much](idle-cluster-flooded-as-an-outage-begins.md).
 
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`. `UnpacedWorkTest.anOutageRefusesNothingThatCanBeCounted` guards the other side, and fails if that step is counted.

@@ -203,7 +203,7 @@ final class LaneGate {
         }
         // What a quiet lane owes at a failover's low rate would keep its held batches out until they are refused.
         if (observedState == State.FAILOVER && controller.state() == State.OUTAGE) {
-            allowance.fill();
+            allowance.forgiveDebt(nowMillis);
         }
         observedState = controller.state();
         isStuck = stillMillis >= tuning.failoverMillis;

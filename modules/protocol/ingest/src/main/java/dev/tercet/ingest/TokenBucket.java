@@ -18,8 +18,9 @@ final class TokenBucket {
         return emptyUntilMillis <= nowMillis;
     }
 
-    void fill() {
-        emptyUntilMillis = Double.NEGATIVE_INFINITY;
+    /** A burst that has been used is not given again. */
+    void forgiveDebt(long nowMillis) {
+        emptyUntilMillis = Math.min(emptyUntilMillis, nowMillis);
     }
 
     void take(long nowMillis, long records, double perS) {
