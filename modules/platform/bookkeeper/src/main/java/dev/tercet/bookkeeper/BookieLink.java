@@ -24,7 +24,11 @@ final class BookieLink {
     private static final int FRAMING_BYTES = 48;
 
     /** @param entry null unless it was found */
-    private record Reply(Presence presence, @Nullable StoredEntry entry) {}
+    private record Reply(Presence presence, @Nullable StoredEntry entry, boolean failsChecksum) {
+        Reply(Presence presence, @Nullable StoredEntry entry) {
+            this(presence, entry, false);
+        }
+    }
 
     private final BookieClientImpl client;
     /** BookKeeper sends a ledger's password with each append and fence. Ours only names the {@link Addressee}. */
@@ -86,7 +90,7 @@ final class BookieLink {
     CompletableFuture<Entry> read(long ledger, long entry) {
         return fetch(ledger, entry, BookieProtocol.FLAG_NONE)
                 .thenApply(reply -> reply.entry() == null
-                        ? Entry.notFound(reply.presence())
+                        ? (reply.failsChecksum() ? Entry.damaged() : Entry.notFound(reply.presence()))
                         : new Entry(reply.presence(), reply.entry().payload()));
     }
 
@@ -122,7 +126,7 @@ final class BookieLink {
                 .filter(stored -> stored.ledger() == ledger)
                 .filter(stored -> stored.entry() == entry || entry == BookieProtocol.LAST_ADD_CONFIRMED)
                 .map(stored -> new Reply(Presence.FOUND, stored))
-                .orElse(new Reply(Presence.UNSURE, null));
+                .orElse(new Reply(Presence.UNSURE, null, true));
     }
 
     private TercetException failure(int code, long ledger) {

@@ -62,7 +62,10 @@ final class Bookie {
         if (bytes != null) {
             return new Ledgers.Entry(Ledgers.Presence.FOUND, bytes.clone());
         }
-        boolean neverHadIt = held != null && createdSinceBoot.contains(ledger) && !held.damaged.contains(entry);
+        if (held != null && held.damaged.contains(entry)) {
+            return Ledgers.Entry.damaged();
+        }
+        boolean neverHadIt = held != null && createdSinceBoot.contains(ledger);
         return Ledgers.Entry.notFound(neverHadIt ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE);
     }
 

@@ -39,8 +39,19 @@ public interface Ledgers {
         UNSURE
     }
 
-    /** @param bytes empty unless the entry was found */
-    record Entry(Presence presence, byte[] bytes) {
+    /**
+     * @param bytes empty unless the entry was found
+     * @param failsChecksum whether the bookie is unsure because it has the entry, but not intact
+     */
+    record Entry(Presence presence, byte[] bytes, boolean failsChecksum) {
+        public Entry(Presence presence, byte[] bytes) {
+            this(presence, bytes, false);
+        }
+
+        public static Entry damaged() {
+            return new Entry(Presence.UNSURE, new byte[0], true);
+        }
+
         public static Entry notFound(Presence presence) {
             return new Entry(presence, new byte[0]);
         }

@@ -278,7 +278,7 @@ final class Leadership {
         if (!end.spoilt().isEmpty()) {
             platform.counters().increment(Counter.DOUBTFUL_LANE_ENDS);
             LOG.warn(
-                    "The end of lane {} is in doubt: {} have lost their copies, and the rest of {} have restarted."
+                    "The end of lane {} is in doubt: the copies on {} are spoilt, and all of {} have restarted."
                             + " Unless one of those disks is surely up to date, send the batches with stamps after {} again",
                     name(id),
                     end.spoilt(),

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>A restarted bookie's word counts only while its copy shows no <i>damage</i>: it has the last entry that is known to be
- * confirmed, and none after the one that it lacks. If no such bookie is left and later entries are found, the missing one
- * is a <i>hole</i>. The log then goes on after it, and whoever reads it is told that a record is lost.
+ * confirmed, and none after the one that it lacks. If no such bookie is left, later entries are found, and the missing one
+ * was confirmed or fails its checksum somewhere, it is a <i>hole</i>. The log then goes on after it, and whoever reads it is told that a record is lost.
  *
  * <p>If none of them has anything of the ledger, or the entry that the bookmark names, it has {@linkplain #hasVanished vanished}, and its end is unknown.
  */
@@ -60,6 +60,7 @@ final class Tail {
 
     private final Set<String> reading = new TreeSet<>();
     private final Map<String, Check> checked = new TreeMap<>();
+    private final Set<Long> failedChecksums = new TreeSet<>();
     private final Set<String> damaged = new TreeSet<>();
     /** An entry that the old writer is known to have seen confirmed, or the one after a hole. */
     private long hint = -1;
@@ -132,7 +133,7 @@ final class Tail {
                 || gap <= bookmarked
                 || lacking(Ledgers.Presence.UNSURE).isEmpty()
                 || (wasBegun && gap == 0)
-                || (!isDenied() && found.higherKey(gap) != null);
+                || seemsLost();
         spoilt = segment.nodes().stream()
                 .filter(node -> isInDoubt && (damaged.contains(node) || !isHeard(node)))
                 .toList();
@@ -214,7 +215,14 @@ final class Tail {
 
     /** Without its opening, nothing says that an unconfirmed ledger belongs to the log. */
     private boolean isAtHole() {
-        return found.higherKey(gap) != null && (gap > openingId() || gap == hint) && areAllHeard() && !isDenied();
+        return (gap > openingId() || gap == hint) && areAllHeard() && seemsLost();
+    }
+
+    /** An entry that left no trace may never have arrived, although a later one did. */
+    private boolean seemsLost() {
+        return found.higherKey(gap) != null
+                && (gap <= dueCheck().confirmed || failedChecksums.contains(gap))
+                && !isDenied();
     }
 
     /** Whether a copy that shows no damage lacks the first entry that nobody has shown, so that it was never confirmed. */
@@ -339,6 +347,9 @@ final class Tail {
                 held.add(id);
             } else {
                 missingAt(node).put(id, entry.presence());
+                if (entry.failsChecksum()) {
+                    failedChecksums.add(id);
+                }
             }
             advance();
         });

@@ -180,6 +180,25 @@ class ReplicatedLogTest {
         }
     }
 
+    /** The entry never reached the only disk that is left, and later ones did. */
+    @Test
+    void aHoleThatLeftNoTraceEndsTheLogInDoubt() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writeTenAtOnce(writers);
+            Machine partner = writers.world.machine(old.log().partner());
+            partner.disk().damageLedgers(id -> id == 15);
+            // A copy of a disk does not say which entries it once had.
+            partner.rollBack(partner.backUp());
+            writers.world.machines(0).forEach(Machine::wipe);
+            writers.world.machines(0).forEach(writers::boot);
+            writers.boot(partner);
+
+            assertThat(writers.marks(writers.takeOver("a-1"), 0)).isEqualTo(Writers.range(0, 14));
+            assertThat(writers.lastEnd.hasVanished()).isFalse();
+            assertThat(writers.lastEnd.spoilt()).isNotEmpty();
+        }
+    }
+
     @Test
     void anOldCopyThatLacksConfirmedEntriesDoesNotMakeAHoleHarmless() {
         try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
