@@ -21,7 +21,7 @@ Three voters of five were up, with certificates and round trips of 250 ms. One l
 | TLS 1.3 alone | 11.1 and 11.2 s |
 | All three changes | 6.4 to 7.3 s in ten runs |
 
-Those are runs of the test below, on five cores that other builds shared.
+Those are runs of the test below, on five cores that other builds shared. On real processes, the tester's scene then left the first site without an answer for 6.0 s, in one cut. Two cuts before the fix had cost 10.2 s each on the same machine.
 
 **Cost.** If only the lower voter has lost a connection that goes by a detour, it may ask for a new one up to 1.5 s later.
 
