@@ -218,6 +218,9 @@ final class Pacer {
         }
         Backlog due = dueUnder(Sweep.of(era.seconds(), settings));
         Pace faster = pacing.forWindow(era.seconds(), isOnTrial ? pacing.crowded(due, era, nextHorizon()) : due);
+        if (isOnTrial && faster != null && !pacing.undoesAllSlowing(policy, faster)) {
+            return era.pace();
+        }
         return faster == null || 2L * faster.steps() * faster.laps() <= (long) sweep.steps() * sweep.laps()
                 ? faster
                 : era.pace();

@@ -97,6 +97,14 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
                 due.entries(), due.edges(), (long) (factor * due.inOneRow()), (long) (factor * due.workMillis()));
     }
 
+    /** Whether the pace is as fast as the window has ever been. A step halfway would take the setting that is left for that. */
+    boolean undoesAllSlowing(RetentionPolicy policy, Pace pace) {
+        long period = new Era(policy.seconds(), 0, 0, pace).sweep(settings).period();
+        return policy.eras().stream()
+                .filter(era -> era.seconds() == policy.seconds())
+                .allMatch(era -> period <= era.sweep(settings).period());
+    }
+
     private double sweptShare(Era era, long epoch) {
         return (double) Math.max(0, epoch - era.sweptFrom())
                 / era.sweep(settings).period();
