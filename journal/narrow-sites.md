@@ -55,9 +55,11 @@ Letting a lane stop at a quarter of the 192 kB [that it may have on its way](bug
 | The brake alone | 0.23 | 47 s | It did not move | 76 to 100% | 2% |
 | Hemmed in, with the first brake and the trickle | 0.36 | 15 s | 6 to 12 s | 29 to 100% | 5% |
 | The same | 0.24 | 46 s | It hardly moved | 100% | 1% |
-| As built | 0.35 | 19 s | 5 to 11 s | 100% | 13% |
+| Hemmed in, with the present brake | 0.35 | 19 s | 5 to 11 s | 100% | 13% |
+| The same | 0.53 | 18 s | 4 to 14 s | 73 to 100% | 21% |
+| As built, on cores that other work kept full | 0.36 | 18 s | 6 to 15 s | 86 to 100% | 13% |
 
-Each is one run of a minute or less.
+Each is one run of 90 s or less. So the pause in fetching has shown its gain only in the simulation. Ten nodes, TLS and separate machines were not tried.
 
-What is left is the first 20 s. The lane has stamped about 2.5 s of its traffic before it can know, and that must cross the narrow link before the next seal. The site is known to be hemmed in only after about 10 s, by when its logs have moved once and sent those bytes again.
+What is left is mostly the first 40 s, in which T still passes 15 s. The lane has stamped about 2.5 s of its traffic before it can know, and that must cross the narrow link before the next seal. The site is known to be hemmed in only after about 10 s, by when its logs have moved once and sent those bytes again.
 Links that are not much wider than the gossip still stop T. Gossip does not slow down for them.

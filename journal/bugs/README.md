@@ -284,7 +284,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Links and gossip
 
-- [A site with narrow links stopped, where it should have slowed down](narrow-site-stopped.md)
+- [A site with narrow links stopped, where it should have slowed down](narrow-site-stopped.md) (**open**)
 - [A returning site leader calls every link dead](returning-leader-called-links-dead.md)
 - [Two site leaders searched for each other for 24 s](site-leaders-searched-for-each-other.md)
 - [While catching up, gateways fetched the same feeds again and again](gateway-fetched-again.md)

@@ -9,6 +9,6 @@ So did a caller who sent lists of 1,000 numbers with 900 contacts each, every re
 
 **Fix.** An erasure is [priced, and books its share of each step](../erasure-price.md).
 
-**Test.** `ErasurePriceTest`. Before, T was 16 s old there for one hub, and 28 s for twelve at once.
+**Test.** `ErasurePriceTest`. Before, T was 16 s old there for one hub, and 28 s for twelve at once. On real processes, the lists now leave T at most 1 s old, and the hub of 1.2 million is given 486 s.
 
 **Cost.** A hub on an ordinary graph takes some twenty times as long to leave, and an hour at most. A fourth large erasure is refused until one of three has ended. An erasure of over 100 contacts takes about five more round trips between sites.

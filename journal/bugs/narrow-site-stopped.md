@@ -10,6 +10,6 @@ Singapore's links fell to a quarter of what the busiest carried. It then acknowl
 
 **Test.** `BrakeTest`, `NarrowSiteTest`, and `NarrowUplinkTest.onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow`.
 
-**Still open.** T can pass 15 s once, [just after the links have narrowed](uplink-that-all-but-closes.md).
+**Still open.** T still passes 15 s, mostly [just after the links have narrowed](uplink-that-all-but-closes.md).
 
 **Cost.** A site behind narrow links leaves a partner whose disk hangs only after 12 s. A link whose queue others keep full is taken for slow, and avoided.
