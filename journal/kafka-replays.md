@@ -63,4 +63,14 @@ One wrong guess was that a cut which Kafka does report can be trusted. A unit te
 
 ## What it cost
 
+One run on three sites of one node, 80 ms apart, shared six crowded cores with the broker. The release before was not timed beside it.
+
+| From the source's start, with four partitions | Seconds |
+|---|--:|
+| A first start on 1.5M messages, all checked, which also filled the graph | 35.2 |
+| A restart on 1.5M more, none checked | 10.7 |
+| A replay of all 3M, all checked | 20.2 |
+
+Ten numbers were erased during that replay, each with calls in every batch. Their replies took 7.5 to 11.5 s, and none of them came back.
+
 The aim was a smaller source, and that failed. Its classes grew from about 2,100 lines to 3,100, most of it for the trail and the copy of the list.

@@ -402,6 +402,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that starts while its site is cut off gives no local answers](no-local-answers-after-a-start.md) (**open**)
 - [One open watch ended everybody's local answers when links flapped](one-watch-ended-local-answers.md)
 - [A provider's change of keys made renewals fail without a reason](withdrawn-key-gave-503.md)
+- [A group of 400 stopped the search for rings](large-group-stopped-the-search-for-rings.md)
 - [An interrupted resend left an alert out of Kafka](interrupted-resend-leaves-an-alert-out.md)
 - [One slow disk freezes T while a machine is being replaced](slow-disk-during-a-replacement.md)
 - [A status just after a cut ended that client's local answers](status-ends-local-answers.md)

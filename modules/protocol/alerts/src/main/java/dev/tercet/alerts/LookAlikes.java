@@ -111,7 +111,13 @@ final class LookAlikes {
         if (alike != UNKNOWN && alike.numbers > PLENTY) {
             return Math.max(share, Math.min(1, share * Math.min(MOST_EXCUSES, alike.numbers / PLENTY)));
         }
-        Crowd crowd = alike != UNKNOWN && tightnessOf(burst) >= TIGHT ? alike : middleOf(burst, read);
+        double byAll = excuseBy(middleOf(burst, read), burst, edges, usual, share);
+        double byClose = alike == UNKNOWN ? byAll : excuseBy(alike, burst, edges, usual, share);
+        // Counting a large group's triangles takes long, and this is asked at every step of a search.
+        return byClose != byAll && tightnessOf(burst) >= TIGHT ? byClose : byAll;
+    }
+
+    private static double excuseBy(Crowd crowd, List<Link> burst, long edges, double usual, double share) {
         double links = crowd.contacts / 2.0 - burst.size();
         return Math.clamp(
                 Math.max(crowd.numbers / PLENTY, links / (PLENTY_OF_EDGES * (edges + Inflow.PRIOR_EDGES))),
@@ -138,11 +144,17 @@ final class LookAlikes {
             rows.computeIfAbsent(link.high(), _ -> new HashSet<>()).add(link.low());
         }
         LongSummaryStatistics shared = burst.stream()
-                .mapToLong(link -> rows.getOrDefault(link.low(), Set.of()).stream()
-                        .filter(rows.getOrDefault(link.high(), Set.of())::contains)
-                        .count())
+                .mapToLong(link -> {
+                    Set<Long> one = rows.getOrDefault(link.low(), Set.of());
+                    Set<Long> other = rows.getOrDefault(link.high(), Set.of());
+                    return one.size() <= other.size() ? sharedBy(one, other) : sharedBy(other, one);
+                })
                 .summaryStatistics();
         return burst.size() == 2 * shared.getMax() + 1 ? shared.getMax() : shared.getAverage();
+    }
+
+    private static long sharedBy(Set<Long> smaller, Set<Long> larger) {
+        return smaller.stream().filter(larger::contains).count();
     }
 
     /** @param poorer by how many steps a look-alike may have fewer triangles */
