@@ -18,6 +18,8 @@ Seven ordinary files were refused, among them psql's table and R's `write.table`
 
 **What we rejected.** Comparing every two columns refused `source,target,source_country,target_country`, whose countries share more than the ends do. So a rival pair must include one of the ends, unless those share nothing. For 32-bit pairs we thought of a test on the first rows, which would have served `ingest` too, but it would refuse ids that are made of a shard and a counter.
 
+**A fault of ours.** At first any quoted number before one field too many was taken for R's name of a row. A tester showed that a fully quoted file whose header forgot its weight was then shifted by a column, and that `ingest --any-id` saved those false edges. Now only `count` makes that guess, the rows must be numbered from 1, and the next field may not be a quoted number.
+
 **Tests.** `CountFormatsTest.aHeadersNamesAreHeldAgainstTheValuesBelowThem`, and the six after it.
 
 **Cost.** The first lines of a SNAP file, taken as a sample, are refused until its comment of sizes is removed. A list with true weights of 0 needs `--columns`.

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class TextRows {
     private static final String NO_QUOTES = "; give --no-quotes if quotes are plain text in this file";
     private static final Pattern DIALLED_CODE = Pattern.compile("#[0-9]+[#*]");
+    private static final Pattern FIRST_ROW_NAME = Pattern.compile("\"1\".\\s*+(?!\"[-+]?[0-9])");
     private static final Pattern MARKED_WORD = Pattern.compile("\\s*[#%][^\\s#%]+[\\s,;|]+\\S");
 
     private final InputFile file;
@@ -43,6 +44,7 @@ final class TextRows {
     private @Nullable GuessedEnds guess;
     private long rows;
     private long rowsAboveHeader;
+    private boolean hasRowNames;
     private boolean mayBeCut;
 
     TextRows(InputFile file, Layout layout, Lines lines, Heading heading, Records records, Rejects rejects) {
@@ -121,6 +123,7 @@ final class TextRows {
         finishTable();
         heading = next;
         rowsAboveHeader = rows;
+        hasRowNames = false;
         Columns ends = next.columns();
         guess = ends == null || records.ids().areTelephoneNumbers()
                 ? null
@@ -194,6 +197,7 @@ final class TextRows {
         row = split(line, columns);
         if (rows == rowsAboveHeader && hasRowName(line)) {
             readBy(heading.withRowNames(columns));
+            hasRowNames = true;
             addRow(line, Objects.requireNonNull(heading.columns()));
             return;
         }
@@ -205,6 +209,11 @@ final class TextRows {
             return;
         }
         rows++;
+        if (hasRowNames && !row.getFirst().equals(Long.toString(rows - rowsAboveHeader))) {
+            throw file.badLine(
+                    lines.rowLine(),
+                    "the rows have one field more than the header, and the first does not number them. Name every column");
+        }
         requireWidth(columns);
         if (layout.isEdgeList() && layout.columns().isEmpty()) {
             requireNoIdInHeader(columns);
@@ -218,13 +227,17 @@ final class TextRows {
         take(columns, columns.contains(filled) ? "" : row.get(filled));
     }
 
+    /**
+     * The header may as well lack the name of a last column. So an ingest never guesses this, and a count only if the rows
+     * are numbered from 1 in quotes, unlike the field beside that number.
+     */
     private boolean hasRowName(String line) {
-        return !heading.names().isEmpty()
+        return layout.isEdgeList()
+                && !heading.names().isEmpty()
                 && row.size() == heading.names().size() + 1
                 && !row.getLast().isBlank()
                 && furtherLines.isEmpty()
-                && line.startsWith("\"" + row.getFirst() + '"')
-                && row.getFirst().matches("[1-9][0-9]{0,5}");
+                && FIRST_ROW_NAME.matcher(line).lookingAt();
     }
 
     private void take(Columns columns, String label) throws Rejected {

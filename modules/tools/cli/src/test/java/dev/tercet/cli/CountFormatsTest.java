@@ -407,8 +407,11 @@ class CountFormatsTest {
         String rule = "+-----+-----+\n";
         assertRight(rule + "| src | dst |\n" + rule + rows("|   %d |   %d |") + rule);
         assertRight("| from | to |\n|:---|---:|\n" + rows("| n%d | n%d |"));
-        assertRight("\"from\" \"to\"\n" + rows("\"%3$d\" %1$d %2$d"));
-        assertRight("\"V1\" \"V2\" \"weight\"\n" + rows("\"%3$d\" %1$d %2$d 0.5"));
+        assertRight("\"from\" \"to\"\n" + numbered(rows("%d %d")));
+        assertRight("\"from\" \"to\"\n" + numbered(rows("\"n%d\" \"n%d\"")));
+        assertRight("\"V1\" \"V2\" \"weight\"\n" + numbered(rows("%d %d 0.5")));
+        assertRefused("header's 2 fields", "\"source\",\"target\"\n" + rows("\"%d\",\"%d\",\"%d\""));
+        assertRefused("does not number them", "\"source\",\"target\"\n" + rows("\"%d\",%d,%d"));
         assertRefused("header's 2 fields", "from to\n" + rows("%3$d %1$d %2$d"));
     }
 
@@ -465,6 +468,13 @@ class CountFormatsTest {
         assertThat(count("from,to\nann,bo\nwho,whom\nbo,cy\n").out())
                 .as("a header is no edge")
                 .doesNotContain("\"edges\":3");
+    }
+
+    private static String numbered(String rows) {
+        List<String> lines = rows.lines().toList();
+        return IntStream.range(0, lines.size())
+                .mapToObj(at -> "\"" + (at + 1) + "\" " + lines.get(at) + "\n")
+                .collect(Collectors.joining());
     }
 
     private static @Nullable String newAdvice(Run refusal, List<String> followed) {

@@ -73,6 +73,13 @@ class OrdinaryFilesTest {
     }
 
     @Test
+    void aFieldBeyondTheHeaderShiftsNoColumn() {
+        assertThatThrownBy(() -> read("caller,callee\n\"1\",802,5\n", "--any-id"))
+                .hasMessageContaining("header's 2 fields");
+        assertThat(records).isEmpty();
+    }
+
+    @Test
     void columnsAreNotGuessed() {
         for (String text : List.of("subscriber,imsi\nA,B", "number,from,to\nA,1790000000,1790000060")) {
             assertThatThrownBy(() -> read(text)).hasMessageContaining("--columns");
