@@ -198,6 +198,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Admission, overload and expiry
 
+- [With stragglers, the p99 misses its goal in some runs](tail-depends-on-when-a-stall-falls.md) (**open**)
+- [Twins keep helping each other on full processors](twins-help-each-other-on-full-processors.md) (**open**)
 - [One site with narrow links stopped ingest at every site](narrow-site-stopped-ingest-everywhere.md)
 - [Erasing one hub, or a list of numbers, made T minutes old](erasures-had-no-price.md)
 - [T crawled over a long stop in which no edge fell due](lull-was-taken-for-free.md)

@@ -11,6 +11,8 @@ A site was cut off while records went in. For three seconds after the heal, stat
 **A second fix.** After a cut of under about 6 s, status still said so too early. No graph gets ahead in so short a cut, since the missing site's lanes hold them all back, so comparing replicas shows nothing. What has piled up lies in the lanes.
 A node that hears a site again after 1.5 s of silence now notes how far the lanes have sealed, and status calls no replica caught up before it has reached that epoch. While T is over 15 s behind that epoch, only the first rule applies.
 
+**Still open.** Over narrow links a cut holds up the seals of the other lanes too, so the noted epoch can be over a second old, and `redundant` comes that much early. The test met that when another change shifted its timing, and passes again only by its timing. Noting the epoch of a second ago, if that is later, is the fix to try.
+
 **Cost.** After any such silence, `redundant` returns a second or two later.
 
 **Test.** `HealedCutTest`, whose `norIsItAfterACutOfAFewSeconds` holds the second fix.

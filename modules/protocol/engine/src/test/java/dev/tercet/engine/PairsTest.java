@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.ErrorCode;
@@ -25,6 +26,7 @@ class PairsTest {
     private final World world = cluster.world;
 
     @Test
+    @KnownBug(page = "twins-help-each-other-on-full-processors", failsWith = "racers on full processors")
     void twinsRaceHoweverBusyTheirTeamIsUntilTheProcessorsAreFull() {
         try (cluster) {
             cluster.startAll();
@@ -42,20 +44,26 @@ class PairsTest {
             assertThat(racers()).as("after a pause").containsAll(first);
 
             world.machines().forEach(machine -> machine.setProcessorLoad(0.95));
-            growUntil(() -> racers().isEmpty());
+            offerUntil(() -> racers().isEmpty());
+            List<String> last = racers();
 
             world.machines().forEach(machine -> machine.setSlowness(1));
             world.runFor(10_000);
             cluster.grow(1);
             cluster.assertExact();
+            assertThat(last).as("racers on full processors").isEmpty();
         }
     }
 
     /** It gives up long before a twin that had been sent to rest would be back. */
-    private void growUntil(BooleanSupplier condition) {
+    private void offerUntil(BooleanSupplier condition) {
         for (int second = 0; second < 25 && !condition.getAsBoolean(); second++) {
             offerFor(1);
         }
+    }
+
+    private void growUntil(BooleanSupplier condition) {
+        offerUntil(condition);
         assertThat(condition.getAsBoolean())
                 .as("with these racing: %s", racers())
                 .isTrue();

@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -46,6 +47,7 @@ class StragglersTest {
     }
 
     @Test
+    @KnownBug(page = "tail-depends-on-when-a-stall-falls", failsWith = "the goal for the p99")
     void soDoHostsThatAreSlowStallAndDie() {
         SteadyLoad.Service service = exactServiceWhile(() -> {
             world.machine("a-4").setSlowness(7 * USUAL_SLOWNESS);
@@ -65,8 +67,8 @@ class StragglersTest {
             }
         });
 
-        assertThat(service.p99Millis()).as("the goal for the p99").isLessThanOrEqualTo(GOAL_MILLIS);
         assertThat(service.refusals()).isZero();
+        assertThat(service.p99Millis()).as("the goal for the p99").isLessThanOrEqualTo(GOAL_MILLIS);
     }
 
     private SteadyLoad.Service exactServiceWhile(Runnable hosts) {
