@@ -34,8 +34,9 @@ A site is now *hemmed in* while all its links are slow and some link between oth
 - Feeds and calls to and from it go directly, and a half-received epoch is finished. Pieces are 2 kB on a slow link.
 - Its logs wait 12 s before they leave a partner, and no node of it counts as stranded, so neighbours take no lanes from each other.
 - Its lanes hold 2 s of backlog, where the others hold 3.5 s or more. So they are full first.
-- If the other sites can count all its duties, it fetches nothing while T is late, and for 30 s after. What it fetched filled its links, and held up the acknowledgements of its lanes' feeds. In `NarrowSiteTest` T stood still for good without this, reached 27 s without the 30 s, and reaches 11 to 21 s with them.
-- In that case the other sites take a standstill of T for an outage at once, and go on at a quarter above their usual rates. Without that, one of them stayed in `SHEDDING`, and saved 29% of its load, since T never grew 15 s old for long.
+- If the other sites can count all its duties, they take a standstill of T for an outage at once, and go on at a quarter above their usual rates. Without that, one of them stayed in `SHEDDING`, and saved 29% of its load, since T never grew 15 s old for long.
+
+**A pause in fetching was tried, and taken out.** A hemmed-in site that T did not need fetched nothing while T was late, and for 30 s after, which left its links to its own lanes. In `NarrowSiteTest` T then reached 11 to 21 s, where it had stood still. But a site that returned from a loss of power could take itself for hemmed in too, fall behind, and copy a shard that it should have computed. `RepairTest` showed that with one seed of twelve, and with none on `025c0780`. The pause had shown no gain on real processes, and `NarrowSiteTest` now keeps its 45 s without it.
 
 We first let a hemmed-in lane take only a batch every 5 s while T was late. It then saved 2% of its load with its links nearly idle, and `NarrowUplinkTest` found too few batches saved.
 
@@ -57,9 +58,9 @@ Letting a lane stop at a quarter of the 192 kB [that it may have on its way](bug
 | The same | 0.24 | 46 s | It hardly moved | 100% | 1% |
 | Hemmed in, with the present brake | 0.35 | 19 s | 5 to 11 s | 100% | 13% |
 | The same | 0.53 | 18 s | 4 to 14 s | 73 to 100% | 21% |
-| As built, on cores that other work kept full | 0.36 | 18 s | 6 to 15 s | 86 to 100% | 13% |
+| With the pause in fetching, on cores that other work kept full | 0.36 | 18 s | 6 to 15 s | 86 to 100% | 13% |
 
-Each is one run of 90 s or less. So the pause in fetching has shown its gain only in the simulation. Ten nodes, TLS and separate machines were not tried.
+Each is one run of 90 s or less. Ten nodes, TLS and separate machines were not tried. With the pause, and on full cores, a tester also saw T reach 27 s at 0.3 Mbit/s, and a mended link stay avoided for over 25 s. That was not traced.
 
 What is left is mostly the first 40 s, in which T still passes 15 s. The lane has stamped about 2.5 s of its traffic before it can know, and that must cross the narrow link before the next seal. The site is known to be hemmed in only after about 10 s, by when its logs have moved once and sent those bytes again.
 Links that are not much wider than the gossip still stop T. Gossip does not slow down for them.

@@ -411,6 +411,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Clients, files and Kafka
 
+- [A backlog in many partitions is fetched twice](kafka-backlog-is-fetched-twice.md) (**open**)
 - [Debezium's topics got wrong dates, or stopped the source](debezium-was-misread.md)
 - [The Kafka source read the times of calls, and did not send them](kafka-dropped-the-call-times.md)
 - [Any server that said 200 acknowledged a batch](any-200-was-an-acknowledgement.md)

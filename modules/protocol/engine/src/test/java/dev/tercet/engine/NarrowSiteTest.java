@@ -20,7 +20,7 @@ class NarrowSiteTest {
         cluster.close();
     }
 
-    /** These links have no brake, so T is stale for a moment whenever the site begins to fetch again. */
+    /** These links have no brake, so T is stale at times. */
     @Test
     void theWatermarkGoesOnAndTheSiteCatchesUpAfterwards() {
         cluster.startAll();

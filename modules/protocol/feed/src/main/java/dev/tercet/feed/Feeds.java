@@ -2,7 +2,6 @@ package dev.tercet.feed;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CopyThrottle;
-import dev.tercet.cluster.Diagnosis;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
@@ -29,7 +28,6 @@ public final class Feeds {
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
-    private final Diagnosis diagnosis;
     private final Network network;
     private final Gateway gateway;
     private final CopyThrottle throttle;
@@ -39,7 +37,6 @@ public final class Feeds {
     private final SavedLulls lulls;
     private final Queue<Merge> laneMerges = new ConcurrentLinkedQueue<>();
     private long mergedThrough;
-    private long sparedUntilMillis = Long.MIN_VALUE;
     private References references = (chunk, _) -> chunk;
     private Share.Dealer dealer = (lane, _, _) -> {
         throw notHere(lane);
@@ -56,7 +53,6 @@ public final class Feeds {
         this.state = membership.state();
         this.peers = membership.peers();
         this.links = membership.links();
-        this.diagnosis = membership.diagnosis();
         this.network = membership.network();
         this.throttle = membership.copyThrottle();
         this.bulk = new Bulk(platform, membership);
@@ -170,19 +166,6 @@ public final class Feeds {
         return throttle.isLeftBehind(
                 cursor,
                 feed.kind() == FeedId.Kind.LANE ? tuning.closing().fallenBehindMillis : tuning.deadlines().lateMillis);
-    }
-
-    /** Whether this site fetches nothing from the others for now, so that its narrow links are left to its own lanes. */
-    boolean shouldSpareLinks() {
-        long nowMillis = platform.scheduler().monotonicMillis();
-        boolean isLate = diagnosis.lagMillis() >= platform.tuning().deadlines().lateMillis;
-        if ((!isLate && nowMillis >= sparedUntilMillis) || !diagnosis.isHemmedInAndDispensable(state.site())) {
-            return false;
-        }
-        if (isLate) {
-            sparedUntilMillis = nowMillis + platform.tuning().feed().spareLinksMillis;
-        }
-        return true;
     }
 
     References references() {

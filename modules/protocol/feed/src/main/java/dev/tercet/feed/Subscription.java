@@ -82,7 +82,7 @@ final class Subscription {
         Routes.Route last = null;
         while (true) {
             Optional<Routes.Route> best = routes.best();
-            if (best.isEmpty() || givesWay(best.get())) {
+            if (best.isEmpty()) {
                 scheduler.sleep(deadlines.pollMillis);
                 continue;
             }
@@ -120,10 +120,6 @@ final class Subscription {
         } finally {
             burst.end();
         }
-    }
-
-    private boolean givesWay(Routes.Route route) {
-        return routes.crossesWan(route) && feeds.shouldSpareLinks();
     }
 
     private boolean isInBackground() {
@@ -181,9 +177,6 @@ final class Subscription {
                         && (now - advancedMillis < tuning.maxThroughputMillis || !routes.hasSoundRoute());
                 long unreviewedMillis = now - reviewedMillis;
                 boolean keepsPace = advances && (cursor - reviewedCursor + 1) * epochMillis >= unreviewedMillis;
-                if (givesWay(route)) {
-                    return;
-                }
                 if (unreviewedMillis >= (keepsPace ? tuning.calmReviewMillis : tuning.reviewMillis) && !finishesEpoch) {
                     reviewedMillis = now;
                     reviewedCursor = cursor;
@@ -254,12 +247,11 @@ final class Subscription {
         boolean isOverSlowLink = silentMillis >= tuning.slowLinkSilenceMillis
                 && routes.beginsWithSlowLink(route)
                 && routes.hasSoundRoute();
-        return givesWay(route)
-                || (isOverSlowLink
-                                || !routes.isAlive(route)
-                                || routes.isSuperseded(route)
-                                || (routes.leadsToNeighbour(route) && routes.findsStalled(route)))
-                        && routes.hasBetterThan(route);
+        return (isOverSlowLink
+                        || !routes.isAlive(route)
+                        || routes.isSuperseded(route)
+                        || (routes.leadsToNeighbour(route) && routes.findsStalled(route)))
+                && routes.hasBetterThan(route);
     }
 
     private void reportSlow(Routes.Route route, String symptom) {

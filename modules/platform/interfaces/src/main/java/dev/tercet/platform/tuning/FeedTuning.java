@@ -41,9 +41,6 @@ public final class FeedTuning extends DerivedSection {
     /** The spells double up to this, since each change of route wastes what was in flight. */
     public final long maxThroughputMillis = 4 * throughputMillis;
 
-    /** A site behind narrow links fetches again only when T has not been late for this long, since that may make it late. */
-    public final long spareLinksMillis = 2 * deadlines.freshMillis;
-
     /** How long a reader avoids a node that fell silent or stalled. By then gossip knows whether it is down. */
     public final long avoidSilentNodeMillis = deadlines.nodeSilenceMillis + 500;
 
