@@ -250,6 +250,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Moves, plans and shadows
 
+- [A new replica copies no file while its log is behind](new-replica-waits-for-its-log.md) (**open**)
 - [After a stop during a change of plan, T crawled](paused-copy-crawled-through-a-stop.md)
 - [A change of plan copied faster than its link could carry](copy-flooded-its-link.md)
 - [A node halted when it called one that had just been removed](call-to-a-removed-node.md)
