@@ -220,3 +220,17 @@ The last was with `978fa6b0`, in which large batches also wait for room before t
 | Oldest T in seconds | 7.8, 6.8, **7.1** | 6.7, **6.4**, 5.7 |
 
 The rate was lower in each round, and by 8% at the median. The host was busy during the new commit's first run. These runs cannot tell how much of that is the wait for room.
+
+## The fixes of 0.4.0
+
+`025c0780` and `e58d7a5b` took turns at `bin/benchmark --rate max --records 140M`, on 32 AMD EPYC cores that ran nothing else. Every run was exact by a full recount.
+
+| | `025c0780` | `e58d7a5b` |
+|---|--:|--:|
+| M records/s | 4.30, 4.26, 3.68 | 4.05, 4.16, 4.32 |
+| Copies between sites | 2.37, 2.96, 2.28 | 2.25, 2.13, 2.40 |
+
+The difference is within the noise, so the tunnels' new brake does not hold the peak back. The host was busy in two of the release's runs, and in one of the others.
+In three such turns at `--rate 2M --seconds 60`, the earlier `483cee43` was exact too, and used as much processor time as the release. Its p99 was not kept.
+
+Look-ups, listings, exports, an idle cluster and an unthrottled Kafka backlog have not been timed since these fixes. [A throttled backlog is slower](bugs/kafka-backlog-is-fetched-twice.md).

@@ -250,7 +250,6 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Moves, plans and shadows
 
-- [A new replica copies no file while its log is behind](new-replica-waits-for-its-log.md) (**open**)
 - [After a stop during a change of plan, T crawled](paused-copy-crawled-through-a-stop.md)
 - [A change of plan copied faster than its link could carry](copy-flooded-its-link.md)
 - [A node halted when it called one that had just been removed](call-to-a-removed-node.md)
@@ -287,6 +286,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Links and gossip
 
+- [With a cramped tuning, replicas caught up too slowly](tiny-pieces-slowed-catching-up.md)
 - [A site with narrow links stopped, where it should have slowed down](narrow-site-stopped.md) (**open**)
 - [A returning site leader calls every link dead](returning-leader-called-links-dead.md)
 - [Two site leaders searched for each other for 24 s](site-leaders-searched-for-each-other.md)

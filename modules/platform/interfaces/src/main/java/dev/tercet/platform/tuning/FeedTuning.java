@@ -75,7 +75,7 @@ public final class FeedTuning extends DerivedSection {
     public final int pieceBytes = shrink(32 << 10, 200);
 
     /** The same on a link that is known to be slow, where a dozen feeds may share a tenth of a megabit. */
-    public final int slowLinkPieceBytes = pieceBytes / 16;
+    public final int slowLinkPieceBytes = Math.min(pieceBytes, 2 << 10);
 
     /** What a merge buffers of each feed: one chunk to work on and one on its way. A gateway buffers twice that. */
     public final long readAheadBytes = 2L * chunkBytes;
