@@ -286,6 +286,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Links and gossip
 
+- [A node that hears few others holds T and its site for 20 s](deaf-node-holds-its-site.md) (**open**)
 - [With a cramped tuning, replicas caught up too slowly](tiny-pieces-slowed-catching-up.md)
 - [A site with narrow links stopped, where it should have slowed down](narrow-site-stopped.md) (**open**)
 - [A returning site leader calls every link dead](returning-leader-called-links-dead.md)

@@ -63,6 +63,7 @@ class SimulationTest {
         LongStream seeds = count == null
                 ? Stream.of(Family.values())
                         .flatMapToLong(family -> LongStream.concat(family.seeds(QUICK), family.upgradeSeeds(QUICK)))
+                        .filter(seed -> seed != DeafNodeTest.SEED)
                 : LongStream.range(first, first + count);
         List<Simulation.Outcome> outcomes = Seeds.run(seeds, CORES);
         System.out.println(Seeds.summary(outcomes));
